@@ -50,6 +50,31 @@ so its handler returns to the program. Ticks merge at home meanwhile, as on a bu
 
 Two other ways were weighed and not built. Dropping the pending tick loses a POSIX timer's count of overruns. Hiding the signal for a while lets the program make calls while its timer is overdue.
 
+## Figures
+`roam-bench signals`, in a lab on a quiet virtual machine with 32 cores (AMD EPYC): a home of eight cores, 22 hosts of one, and 1,000 of 2,000 guests with a timer. Each waits in `pause`, so a handler brings up to two forwarded calls with it.
+A *step* is a round of a guest's main loop. The ranges are of three runs, alternated with ca9debff, which so had six.
+
+| | 6ea925e | several tracing threads (2ad83d5) | with all of this (ca9debff) | without roam |
+|---|---|---|---|---|
+| handled a second, at saturation | 3,042 to 3,357 | 15,963 to 16,614 | 17,413 to 21,499; median 20,540 | 354,000 to 444,000 |
+| at twice that load | 3,195 to 3,323 | 17,145 to 17,601 | 18,681 to 21,682, and never under 0.96 of the run's best | |
+| steps a second there | 0 to 54 | 704 to 857 | 7,905 to 8,949 | |
+| µs of home for a handler there | 483 to 497 | 408 to 420 | 329 to 388 | 18 to 22 |
+| the same at 10,000 a second, with a step for each | | 644 to 664 | 516 to 563 | |
+| the same for 200 guests at 10 Hz, alone | 561 to 619 | | 549 to 602, in three | |
+| and among 2,000 | 611 to 685 | | 555 to 722, in three | |
+
+The slowest of the six runs waited 8.6 s for the hypervisor, and the others under 2 s. The last column but one has other changes too.
+
+**The wrong guess** was that two stops fewer would make a signal several times cheaper. They save about a sixth of home's time, and beside 6ea925e nothing at a low rate. Most of the gain in rate is the tracing threads'.
+What this work adds is a quarter more signals, and ten times the steps under overload. The queue for new signals is the likely cause of that, but was not measured alone, nor were the single stop and the open file.
+"90% of the peak" says little here, since 6ea925e meets it while its guests do nothing but run handlers.
+
+**The bound is home's cores**, about seven of eight being busy, and their largest cost is waking threads. At 10,000 a second, link threads have 39% of home's time, tracing threads 25%, deputies 18% and doorbells 8%.
+Wake-ups and switches lead the profile with over a third of it; no function of roam's has 1%. By count, a handler and its step wake a thread at home ten times, four of them for the signal itself and three for each call.
+The next step is fewer of those: let the link thread send a round's signals together, and answer a handler's return without the doorbell.
+A handler costs its host 1.35 to 1.46 times as much among 91 guests as among 9. That was not traced; it includes what idle guests cost.
+
 ## A parent that reaps on an overloaded home
 A deputy is now lent niceness from a wait until any other call, as a parent at home is. In `slow-reaper`, beside 200 programs on one core:
 
@@ -58,6 +83,7 @@ A deputy is now lent niceness from a wait until any other call, as a parent at h
 | before | | 14 s |
 | 10 steps | 1.2 s, 1.8 s | 10 s, three times |
 | 20 steps, set by hand before the loss | 0.4 s, 1.9 s | 8 s, 9 s |
+| 20 steps, lent | | 9 s, 8 s |
 
 It gets 20. In the slower runs one child came 0.6 and 1.7 s after all the others, most likely because its own deputy waited for a core on which to die. So the margin is about a second, and the case stays marked.
 
