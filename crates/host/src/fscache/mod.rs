@@ -147,7 +147,7 @@ impl FileCache {
         }
     }
 
-    fn wake_waiters(&mut self) {
+    pub fn wake_waiters(&mut self) {
         self.news += 1;
         self.waiters.drain(..).for_each(|wakeup| wakeup.notify_one());
     }

@@ -9,7 +9,7 @@ mod title;
 mod view;
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -49,6 +49,8 @@ pub struct Session {
     pub clock: Clock,
     pub alarms: Alarms,
     pub cache: RefCell<FileCache>,
+    /// The leased files whose copies one body is finding out for all.
+    pub first_mappings: RefCell<HashSet<CacheLease>>,
     /// Whether its bodies keep a log for replay. Their stubs then answer nothing: every clock reading, CPU time and cached
     /// read comes to the runner as a call.
     pub is_logged: bool,
@@ -106,6 +108,7 @@ impl Session {
             clock,
             alarms: Alarms::new()?,
             cache: RefCell::new(cache),
+            first_mappings: RefCell::default(),
             is_logged,
             patches_libc,
             cpu,

@@ -17,6 +17,7 @@ use roam_protocol::fscache::{CacheLease, FromCache};
 use roam_protocol::link::{Outcome, Request};
 
 use self::actions::Actions;
+use self::maps::FirstMapping;
 use self::numbers::Numbers;
 use self::opens::Opened;
 use self::reach::{Reach, takes_record_lock};
@@ -44,6 +45,7 @@ pub struct Deferring {
     may_hold_locks: bool,
     /// The descriptors that were handed out here, and that no call has used at home.
     opened: HashMap<i32, Opened>,
+    first_mapping: Option<FirstMapping>,
     pub actions: Actions,
 }
 
@@ -75,6 +77,7 @@ impl Body {
 
     pub fn end_trip(&mut self, tid: Pid, Trip { reach, numbers, renumberings }: Trip, outcome: &Outcome) {
         let (is_own, deferring) = (self.is_own_thread(tid), &mut self.deferring);
+        deferring.first_mapping = None;
         let has_room = std::mem::take(&mut deferring.has_room) && !deferring.may_hold_locks;
         if let Outcome::Done { result, .. } = *outcome
             && is_own
@@ -116,6 +119,7 @@ impl Body {
 
     /// To be called at each turn.
     pub fn send_deferred_if_due(&mut self) {
+        self.deferring.first_mapping.take_if(|first| first.until_ns <= monotonic_ns());
         let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns());
         if is_due || self.may_map_stale_copy() {
             self.send_deferred();
