@@ -1,5 +1,7 @@
 # Programs whose start is mostly calls
 
+**Now only the fallback:** see [starts-on-hosts](starts-on-hosts.md).
+
 ## The problem
 A sweep of 4 s runs of a program linked with Open MPI scored 0.56 to 0.73. Counting showed where the time went. Lab, 1 Gbit/s, 1 ms, a busy
 machine, one process at a time, after its siblings had filled the host's caches:
