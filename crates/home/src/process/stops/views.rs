@@ -109,7 +109,8 @@ impl Process {
         let thread = self.thread(tid)?;
         let path = path_at(&thread.tracee, address).await.unwrap_or_default();
         thread.at_exit.stop_if(view_named_by(&path).is_some_and(View::has_counters));
-        if path.starts_with(b"/sys/") || path.starts_with(b"/proc/") || self.job.spec.recovery.is_some() {
+        let are_all_for_home = self.job.spec.recovery.is_some() || self.job.spec.options.is_confined();
+        if are_all_for_home || path.starts_with(b"/sys/") || path.starts_with(b"/proc/") {
             self.record.facts.borrow_mut().opens_for_home += 1;
         }
         Ok(())
