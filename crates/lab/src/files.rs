@@ -3,9 +3,8 @@
 use std::ffi::CString;
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, Result};
 use roam_net::PORT;
@@ -39,8 +38,7 @@ pub fn copy_etc(lab: &Lab) -> Result<()> {
     remove_folder(&lab.path("machine"))?;
     make_folder(&lab.path("machine"), 0o700)?;
     let copy = lab.path("machine/etc");
-    // What cannot be read here could not be read on a node either.
-    Command::new("cp").args(["-a", "/etc/."]).arg(&copy).output().context("copying /etc")?;
+    copy_tree("/etc".as_ref(), &copy).context("copying /etc")?;
     ["roam", "profile.d"].iter().try_for_each(|folder| fs::create_dir_all(copy.join(folder)))?;
     for name in OWN_IN_ETC {
         // It may be a link to one of the machine's files.
@@ -48,6 +46,22 @@ pub fn copy_etc(lab: &Lab) -> Result<()> {
         fs::File::create_new(copy.join(name))?;
     }
     Ok(())
+}
+
+/// A `cp` would go on after this process was killed, and get in the way of `down`.
+fn copy_tree(from: &Path, to: &Path) -> std::io::Result<()> {
+    let status = fs::symlink_metadata(from)?;
+    if status.is_dir() {
+        fs::create_dir(to)?;
+        // What cannot be read here could not be read on a node either.
+        fs::read_dir(from)?.flatten().for_each(|entry| drop(copy_tree(&entry.path(), &to.join(entry.file_name()))));
+        fs::set_permissions(to, status.permissions())?;
+    } else if status.is_symlink() {
+        symlink(fs::read_link(from)?, to)?;
+    } else if status.is_file() {
+        fs::copy(from, to)?;
+    }
+    lchown(to, Some(status.uid()), Some(status.gid()))
 }
 
 /// Founds the lab's cluster on `node`, which is thus where `roam invite` and `roam revoke` work.
