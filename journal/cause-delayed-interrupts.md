@@ -17,7 +17,7 @@ That alone would send the signal with the first changed word, under the lock. So
 Both date from before the runner said whether the body had computed for 2 ms since its last access, which is the real test. It is now asked after 3 ms, and the signal follows its answer at once.
 The long pause stays for a body with a sleeping thread, which cannot be stopped.
 
-## Keys and pools keep the whole delay
+## At first, keys and pools kept the whole delay
 The terminal handles a key on a kernel thread, so whoever wrote it does not know when the signal was sent, and the members of a group get theirs one after the other.
 
 The guess that known words would also do for a pool was wrong. Its workers contend for the queue's lock, so the word is seldom as they left it. `ctrl-c-hangs-pool` sends its signal by `killpg`, as a notebook's interrupt does:
@@ -28,9 +28,9 @@ The guess that known words would also do for a pool was wrong. Its workers conte
 | the whole delay for a pool's worker, three labs on four cores | 0 of 27 |
 | without roam, in those same runs | at least 6 |
 
-Having that case type its Ctrl-C would have hidden the first row. So a process keeps the whole delay if all that it can write in shared memory is semaphores or nameless files, and others in its job map each of them too.
+Having that case type its Ctrl-C would have hidden the first row. So a process kept the whole delay if all that it could write in shared memory was semaphores or nameless files, and others in its job mapped each of them too.
 
-## What is left
+## What that left
 **This is a cure for every process but those.** A pool's worker can still be overtaken, if the sender goes on to have one of those semaphores posted or that memory changed, or writes to a pipe that has other readers. So can any process with semaphores, by
 a program that types the key, waits for its echo and then stores. Home cannot tell such a change from a sibling's use of the lock. The delay now mostly ends after a few milliseconds, and still after a second at most.
 
@@ -42,3 +42,25 @@ A process that is in no pool, and contends for a lock, takes a `kill`'s SIGINT a
 
 ## Second reading
 By reading. **What is left is a choice, not a proof.** Sending the signal at once would be exact, at the price of the pools that hung above. Those hangs are native too, but rarer on idle cores. So a pool's worker keeps an open wrong answer.
+
+## The cure for pools and keys
+The exception is gone: every process gets the signal with the first result that tells it anything new. What was needed was another way to keep pools from hanging.
+
+| option | verdict |
+|---|---|
+| make a take one access, which home withdraws if a signal is pending | exact, but no cure. Python's handler only sets a flag, so the take is made again, and the worker dies with the lock |
+| fail that take, or the queue's read, with EINTR | no native run gives that for a free lock or a full pipe |
+| repeat a failed take until it finds what the thread knew | the handler could run under a lock that the sender held as it sent the signal |
+| **delay the take instead of the signal** | chosen |
+
+A thread may always be slow. So if the signal would come with a step of taking a semaphore, it is sent at once, and the first thread's steps of that kind wait for a second. Meanwhile a pool's parent takes
+the locks that it needs, and ends its workers. The post that gives a lock back now brings the signal too, since that is a good moment and tells nothing.
+
+A known word had a gap of its own: the sender could take the lock, send the signal and give the lock back, and the thread would find it as it had left it. So when the keeper first sees the signal,
+the threads forget each semaphore whose value has changed. The gap is then the time that the keeper takes to see a stop. Within it, a take can still pass for one made before the sender's.
+
+**Tests.** `ctrl-c-in-pool` sends by `kill` and by a key. `ctrl-c-yields-lock` shows the wait.
+
+**Cost.** A program that survives such a Ctrl-C takes its next semaphore up to a second late. A worker that gets the signal between the two reads of a task leaves half of it in the queue, as it does natively, but for two trips
+and not for microseconds. Eight workers with tasks of 40 ms keep the lock nearly always busy at 1 ms. Ctrl-C hung that pool in 1 of 120 rounds, and in none of 20 before the change.
+The cause of that hang was not found.

@@ -1,5 +1,7 @@
 # Shared memory
 
+Semaphores have since become cheaper: see [pool-trips](pool-trips.md).
+
 ## The problem
 `multiprocessing.Pool` keeps its locks in shared mappings, and a JVM its performance counters. The first keeper left
 every process with such a mapping at home, so neither ever computed away. The other users of a page may be native

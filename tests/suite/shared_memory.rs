@@ -23,7 +23,7 @@ fn a_semaphore_and_a_counter_stay_exact_against_a_native_rival() {
     home.install(&program("contend"));
     let travel = contend(&home, "--on n1", 300, 2);
     travel.assert_was_away(&[]);
-    assert!(travel.moves == 1 && travel.calls_forwarded > 300 * 8, "{travel:?}");
+    assert!(travel.moves == 1 && travel.calls_forwarded > 300 * 5, "{travel:?}");
     contend(&home, "--shuffle 5", 100, 2).assert_was_away(&[]);
 }
 

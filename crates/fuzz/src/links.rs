@@ -79,7 +79,9 @@ pub fn to_home(input: &[u8]) -> Option<()> {
             SequenceCheck::default().admit(call.sequence, call.withdrawals);
             match call.request {
                 Request::Packet(packet) => drop(carry_out(&packet, call.sequence as i64, &[])),
-                Request::Access(access) => drop(carry_out(&Packet::of_access(&access, call.tid), 8, &[])),
+                Request::Access(access, sequel) => {
+                    drop(carry_out(&Packet::of_access(&access, sequel, call.tid), 8, &[]))
+                }
                 _ => {}
             }
         }

@@ -7,20 +7,22 @@ use iced_x86::{
     OpAccess, OpKind, Register,
 };
 use roam_abi::cpu::Registers;
+use roam_os::tracee::Tracee;
 use roam_protocol::access::Change;
 
-pub const LONGEST: usize = 15;
+const LONGEST: usize = 15;
 /// A whole vector register.
 pub const WIDEST: u64 = 64;
 const CARRY: u64 = 1;
 const BACKWARDS: u64 = 1 << 10;
 
+#[derive(Clone)]
 pub struct Decoded {
     instruction: Instruction,
     pub effect: Effect,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Effect {
     Load(Range<u64>),
     /// What it stores, and into which of these bytes, shows only when it runs.
@@ -48,6 +50,10 @@ impl Decoded {
             () => operand(&instruction, registers),
         };
         Some(Self { instruction, effect: effect? })
+    }
+
+    pub fn at(thread: &Tracee, registers: &Registers) -> Option<Self> {
+        Self::new(&code_at(thread, registers.rip), registers)
     }
 
     pub fn next_rip(&self) -> u64 {
@@ -85,10 +91,23 @@ impl Decoded {
         *place(&mut registers, target)? = bytes.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
         Some(Registers { rip: self.next_rip(), ..registers })
     }
+
+    /// The registers after a `cmpxchg` that has found what it expected.
+    pub fn after_exchange(&self, registers: Registers) -> Registers {
+        const ARITHMETIC_FLAGS: u64 = 0x8d5;
+        const ZERO_AND_PARITY: u64 = 0x44;
+        Registers { rip: self.next_rip(), eflags: registers.eflags & !ARITHMETIC_FLAGS | ZERO_AND_PARITY, ..registers }
+    }
 }
 
-pub fn name(code: &[u8]) -> String {
-    format!("{:?}", Decoder::new(64, code, DecoderOptions::NONE).decode().mnemonic()).to_lowercase()
+pub fn name(thread: &Tracee, rip: u64) -> String {
+    format!("{:?}", Decoder::new(64, &code_at(thread, rip), DecoderOptions::NONE).decode().mnemonic()).to_lowercase()
+}
+
+fn code_at(thread: &Tracee, rip: u64) -> Vec<u8> {
+    let mut code = [0; LONGEST];
+    let len = thread.read_some(rip, &mut code);
+    code[..len].to_vec()
 }
 
 fn string(instruction: &Instruction, registers: &Registers) -> Option<Effect> {

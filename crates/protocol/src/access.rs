@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 /// Numbers of no system call, which the stub takes as accesses. Their arguments are the fields of a [`Change`].
 pub const CHANGE_CALL: u64 = 1 << 20;
 pub const EXCHANGE_CALL: u64 = CHANGE_CALL + 1;
+/// Changes nothing if the low half of the word is zero.
+pub const TAKE_CALL: u64 = CHANGE_CALL + 2;
+/// Its arguments are those of a `FUTEX_WAKE_OP`, whose scope the stub takes from the semaphore.
+pub const POST_CALL: u64 = CHANGE_CALL + 3;
 
 /// The most that one access moves.
 pub const BULK_BYTES: u64 = 256 << 10;
@@ -27,6 +31,42 @@ pub enum Access {
         from: Range<u64>,
         to: u64,
     },
+    /// Takes one from a [`semaphore`] unless it is empty. The result is its word as it was before.
+    Take {
+        address: u64,
+        is_waiter: bool,
+    },
+    /// Adds one to a semaphore, and wakes a waiter.
+    Post(u64),
+}
+
+/// What a deputy thread does after a call or an access, before it reports the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sequel {
+    /// The call is a waiter's sleep on a semaphore. Once woken it takes one, and has the result of that, or else sleeps again.
+    Take,
+    /// Finds out whether the four bytes at this address are zero, as the value of an empty semaphore is.
+    Look(u64),
+}
+
+/// glibc's `sem_t`: a word with the value in its low half and the count of waiters in its high half, and then its scope.
+pub mod semaphore {
+    pub const WAITER: u64 = 1 << 32;
+    /// The offset of four bytes that have `FUTEX_PRIVATE_FLAG` if it is *not* private.
+    pub const SCOPE: u64 = 8;
+    pub const BYTES: u64 = 12;
+    /// The greatest value.
+    pub const FULL: u64 = i32::MAX as u64;
+
+    /// What a take subtracts from the word.
+    pub const fn taken(is_waiter: bool) -> u64 {
+        if is_waiter { WAITER + 1 } else { 1 }
+    }
+
+    /// Given the result of a post. One that might overflow is not made.
+    pub fn is_posted(result: i64) -> bool {
+        (result as u64) < FULL
+    }
 }
 
 /// Makes the chosen `bits` of an aligned word those of `(word & keep ^ flip) + add`.
@@ -55,12 +95,25 @@ impl KnownWords {
     pub fn note(&mut self, Change { address, bits, keep, flip, add, expected }: Change, word: u64) {
         let is_made = expected.is_none_or(|expected| (word ^ expected) & bits == 0);
         let changed = if is_made { ((word & keep ^ flip).wrapping_add(add) ^ word) & bits } else { 0 };
-        self.0.retain(|(known, _)| *known != address);
-        self.0.push_front((address, word ^ changed));
+        self.set(address, word ^ changed);
+    }
+
+    pub fn set(&mut self, address: u64, word: u64) {
+        self.retain(|known, _| known != address);
+        self.0.push_front((address, word));
         self.0.truncate(Self::MOST);
     }
 
-    pub fn holds(&self, address: u64, word: u64) -> bool {
-        self.0.contains(&(address, word))
+    pub fn get(&self, address: u64) -> Option<u64> {
+        self.0.iter().find(|(known, _)| *known == address).map(|(_, word)| *word)
+    }
+
+    /// Of a semaphore.
+    pub fn value(&self, address: u64) -> Option<u32> {
+        self.get(address).map(|word| word as u32)
+    }
+
+    pub fn retain(&mut self, keeps: impl Fn(u64, u64) -> bool) {
+        self.0.retain(|(address, word)| keeps(*address, *word));
     }
 }

@@ -4,7 +4,7 @@ use roam_abi::cpu::SignalInfo;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::access::Access;
+use crate::access::{Access, Sequel};
 use crate::clock::Stamp;
 use crate::cpu::Cpu;
 use crate::deferred::Deferral;
@@ -328,7 +328,7 @@ pub enum Request {
         flags: u64,
     },
     /// An instruction touches shared memory.
-    Access(Access),
+    Access(Access, Option<Sequel>),
     /// It does so in a way that works only at home, for this reason, and is likely to again.
     CannotShare(#[serde(deserialize_with = "reason")] String),
     /// An instruction raised this signal.

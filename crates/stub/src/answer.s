@@ -275,6 +275,7 @@ site answer_exchanged
     jne roam_stub_answer_declined
 
 site answer_done
+    inform
     lock inc qword ptr [r9 + {count_of_calls}]
     cmp qword ptr [r8 + {e_kind}], {k_read}
     jb .Lcounted

@@ -24,6 +24,19 @@ std::arch::global_asm!(
     done = const mailbox::DONE,
     change_call = const access::CHANGE_CALL,
     exchange_call = const access::EXCHANGE_CALL,
+    take_call = const access::TAKE_CALL,
+    post_call = const access::POST_CALL,
+    sequel = const mailbox::SEQUEL,
+    look = const mailbox::LOOK,
+    take = const mailbox::TAKE,
+    scope = const access::semaphore::SCOPE,
+    full = const access::semaphore::FULL,
+    taken_by_waiter = const access::semaphore::taken(true),
+    uninformed = const layout::UNINFORMED - CODE,
+    futex_private = const libc::FUTEX_PRIVATE_FLAG,
+    futex_wake_op = const libc::FUTEX_WAKE_OP,
+    futex_compare = const libc::FUTEX_CMP_REQUEUE | libc::FUTEX_PRIVATE_FLAG,
+    eagain = const libc::EAGAIN,
     halt_call = const HALT_CALL,
     futex = const libc::SYS_futex,
     futex_wait = const libc::FUTEX_WAIT,
@@ -108,7 +121,7 @@ macro_rules! sites {
     )*};
 }
 
-sites!(script call called halt halted serve serving served delivered end);
+sites!(script call called halt halted serve serving served looking delivered end);
 sites!(access changed access_end redirected);
 sites!(clock_gettime gettimeofday time clock_getres getcpu getrandom);
 sites!(clock_gettime_tail gettimeofday_tail time_tail functions_end);

@@ -37,7 +37,13 @@ pub mod mailbox {
     pub const RESULT: u64 = 64;
     /// While this is not zero, the keeper will look for the result by itself, and the doorbell is not rung.
     pub const POLLED: u64 = 72;
+    /// An `access::Sequel`: zero, `TAKE`, or the address to look at.
+    pub const SEQUEL: u64 = 80;
+    /// Becomes zero if that held zero.
+    pub const LOOK: u64 = 88;
     pub const LEN: u64 = 128;
+
+    pub const TAKE: u64 = 1;
 
     pub const EMPTY: u32 = 0;
     pub const POSTED: u32 = 1;
@@ -51,6 +57,8 @@ pub const SCRIPT_CALLS: usize = 1024;
 
 /// In a body: a `timespec` for each thread that waits for a futex from the stub.
 pub const TIMEOUTS: Range<u64> = SCRIPT.end..SCRIPT.end + 16 * MAX_THREADS;
+/// In a body: a word that the runner sets, and that the stub clears whenever it reads a clock or answers a call.
+pub const UNINFORMED: u64 = TIMEOUTS.end + 64;
 
 /// Each thread of a deputy has its own scratch memory, for the buffers of its calls.
 pub const SCRATCH: u64 = CODE + SCRATCH_STRIDE;

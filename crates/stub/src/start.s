@@ -27,6 +27,14 @@
     mov [rsp - 24], rcx
 .endm
 
+# Tells the runner that the program is about to learn something. It stores only if it must, since all threads share the word.
+.macro inform
+    cmp byte ptr [rip + roam_stub_start + {uninformed}], 0
+    je 3f
+    mov byte ptr [rip + roam_stub_start + {uninformed}], 0
+3:
+.endm
+
 # Reads the clock whose ID is in edi: seconds in rax, nanoseconds in rdx. Jumps to \ask if the runner has not published it.
 .macro read_clock ask
     mov r9d, edi
@@ -39,6 +47,7 @@
     mov edi, {raw_clock}
     lea rsi, [rsp - 40]
     syscall
+    inform
     imul rax, [rsp - 40], 1000000000
     add rax, [rsp - 32]
     mov rdx, rax

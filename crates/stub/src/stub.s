@@ -101,7 +101,30 @@ site serve
 site serving
     syscall
 site served
-    mov [rbx + {result}], rax
+    cmp qword ptr [rbx + {sequel}], {take}
+    jne .Lfinished
+    test rax, rax
+    jz .Lwoken
+    cmp rax, -{eagain}
+    je .Lwoken
+.Lfinished:
+    mov r12, rax
+    # From here on the result is in r12.
+site looking
+    mov rdi, [rbx + {sequel}]
+    cmp rdi, {take}
+    jbe .Llooked
+    # Requeues nobody if the value is zero, and fails if not. Unlike a load, that cannot raise a signal.
+    mov eax, {futex}
+    mov esi, {futex_compare}
+    xor edx, edx
+    xor r10d, r10d
+    mov r8, rdi
+    xor r9d, r9d
+    syscall
+    mov [rbx + {look}], rax
+.Llooked:
+    mov [rbx + {result}], r12
     # An exchange, so that the keeper cannot both miss this and be missed in the next line.
     mov edx, {done}
     xchg [rbx + {state}], edx
@@ -119,17 +142,25 @@ site delivered
 # Applies an access::Change to a word of shared memory, and leaves what the word held in rax. Only the exchange has an
 # effect, so a thread that is stopped anywhere else can be taken out as if it had not begun.
 site access
+    mov r12d, eax
     xor r11d, r11d
     cmp eax, {exchange_call}
     cmove r11, rsi
     mov rax, [rdi]
     test rsi, rsi
-    jz roam_stub_served
+    jz .Lfinished
 .Lchange:
+    cmp r12d, {post_call}
+    je .Lpost
+    test eax, eax
+    jnz .Lcompare
+    cmp r12d, {take_call}
+    je .Lempty
+.Lcompare:
     mov rcx, rax
     xor rcx, r9
     test rcx, r11
-    jnz roam_stub_served
+    jnz .Lfinished
     mov rcx, rax
     and rcx, rdx
     xor rcx, r10
@@ -137,10 +168,35 @@ site access
     xor rcx, rax
     and rcx, rsi
     xor rcx, rax
+.Lexchange:
     lock cmpxchg [rdi], rcx
 site changed
-    jz roam_stub_served
+    jz .Lfinished
     jmp .Lchange
+.Lempty:
+    cmp qword ptr [rbx + {sequel}], {take}
+    je .Lposted
+    jmp .Lfinished
+.Lwoken:
+    mov eax, {take_call}
+    mov rsi, -1
+    mov rdx, rsi
+    xor r10d, r10d
+    mov r8, -{taken_by_waiter}
+    jmp roam_stub_access
+.Lpost:
+    lea rcx, [rax + 1]
+    cmp rax, {full}
+    jb .Lexchange
+    # There are waiters. The kernel adds and wakes in one call, so that no signal or move can come between the two. But it would
+    # not stop at the greatest value.
+    cmp eax, {full} / 2
+    jae .Lfinished
+    mov esi, [rdi + {scope}]
+    and esi, {futex_private}
+    xor esi, {futex_private} | {futex_wake_op}
+    mov eax, {futex}
+    jmp roam_stub_serving
 site access_end
 
 # In a body: room for one instruction of the program's, which the runner has pointed at a copy of its operand.
@@ -152,5 +208,6 @@ site end
 .purgem load_call
 .purgem function
 .purgem read_clock
+.purgem inform
 .purgem ask
 .popsection

@@ -67,6 +67,8 @@ struct BodyEntry {
 pub struct Loan {
     pub threads: SmallVec<[LentThread; 1]>,
     pub tally: Tally,
+    /// Accesses to shared memory that may yet be made before the task has to ask whether the process can afford them.
+    pub accesses_left: u64,
     /// Set if its reads may be of files under /proc or of a signalfd, whose bytes the task has to amend.
     pub reads_views: bool,
     /// The job's count of changed files when it was made. `None` once it is closed.
@@ -200,26 +202,32 @@ impl DirectCalls {
         let Some((at, loan)) = loan.as_mut().and_then(|loan| Some((loan.thread_for(&call)?, loan))) else {
             return Some(call);
         };
-        let Request::Packet(packet) = &call.request else { return Some(call) };
-        if let Some(duplicate) = loan.threads[at].slot.written.duplicate_for(packet).cloned() {
+        let packet = match &call.request {
+            Request::Packet(packet) => packet,
+            Request::Access(access, sequel) if loan.accesses_left > 0 => {
+                let packet = Packet::of_access(access, *sequel, call.tid);
+                if !loan.threads[at].slot.is_small(&packet) || !packet.is_well_formed() {
+                    return Some(call);
+                }
+                loan.accesses_left -= 1;
+                loan.post(at, Call { request: Request::Packet(packet), ..call });
+                batch.posted.push(epoch);
+                return None;
+            }
+            _ => return Some(call),
+        };
+        let duplicate = loan.threads[at].slot.written.duplicate_for(packet);
+        if let Some(duplicate) = duplicate.filter(|_| packet.sequel.is_none()).cloned() {
             loan.threads[at].write = Some(Write::UnderWay);
             batch.writes.push((duplicate, epoch, call));
             return None;
         }
         let Some(affected) = loan.affected_if_ordinary(at, packet) else { return Some(call) };
-        let Call { sequence, withdrawals, cpu_ns, request: Request::Packet(packet), .. } = call else {
-            return Some(call);
-        };
         if affected != Affected::None {
             inputs.forget(affected);
             loan.threads.iter_mut().for_each(|thread| thread.slot.written.forget(affected));
         }
-        loan.tally.add(packet.nr());
-        let slot = &mut loan.threads[at].slot;
-        slot.sequence_check.admit(sequence, withdrawals);
-        slot.cpu_ns = cpu_ns;
-        slot.mailbox.set_polled(true);
-        slot.post(sequence, packet, None).expect("a well-formed packet that fits");
+        loan.post(at, call);
         batch.posted.push(epoch);
         None
     }
@@ -313,6 +321,17 @@ impl Loan {
     /// What writer threads have written, which the home kernel has not counted as the process's.
     pub fn written(&self) -> Usage {
         self.threads.iter().fold(Usage::default(), |sum, thread| sum + thread.written())
+    }
+
+    /// For the thread's next call, which is a small and well-formed packet.
+    fn post(&mut self, at: usize, call: Call) {
+        let Request::Packet(packet) = call.request else { unreachable!("only packets are posted") };
+        self.tally.add(packet.nr());
+        let slot = &mut self.threads[at].slot;
+        slot.sequence_check.admit(call.sequence, call.withdrawals);
+        slot.cpu_ns = call.cpu_ns;
+        slot.mailbox.set_polled(true);
+        slot.post(call.sequence, packet, None).expect("a well-formed packet that fits");
     }
 
     /// Returns true if a call has finished already.

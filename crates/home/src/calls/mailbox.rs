@@ -14,6 +14,7 @@ use roam_image::script;
 use roam_os::locked::Locked;
 use roam_os::shared::{SharedWords, WaitSet};
 use roam_os::tracee::{Tracee, Wakeup};
+use roam_protocol::access::Sequel;
 use roam_protocol::marshal::Memory;
 use roam_stub::code;
 use roam_stub::layout::{CODE, mailbox, segment};
@@ -152,12 +153,19 @@ impl Mailbox {
         self.number
     }
 
-    pub fn post(&self, nr: u64, args: [u64; 6]) {
+    pub fn post(&self, nr: u64, args: [u64; 6], sequel: Option<Sequel>) {
         match nr as i64 {
             libc::SYS_rt_sigaction if args[1] != 0 => self.note_changed_action(args[0] as i32),
             libc::SYS_alarm | libc::SYS_setitimer => self.segment.has_set_timer.store(true, Relaxed),
             _ => {}
         }
+        let sequel = match sequel {
+            None => 0,
+            Some(Sequel::Take) => mailbox::TAKE,
+            Some(Sequel::Look(address)) => address,
+        };
+        self.segment.words.word(self.offset() + mailbox::SEQUEL).store(sequel, Relaxed);
+        self.segment.words.word(self.offset() + mailbox::LOOK).store(u64::MAX, Relaxed);
         for (offset, word) in (self.offset() + mailbox::CALL..).step_by(8).zip([nr].into_iter().chain(args)) {
             self.segment.words.word(offset).store(word, Relaxed);
         }
@@ -177,6 +185,11 @@ impl Mailbox {
     pub fn result(&self) -> Option<i64> {
         let is_done = self.state().load(SeqCst) == mailbox::DONE;
         is_done.then(|| self.segment.words.word(self.offset() + mailbox::RESULT).load(Relaxed) as i64)
+    }
+
+    /// The answer to the `Sequel::Look` of the last call.
+    pub fn found_zero(&self) -> bool {
+        self.segment.words.word(self.offset() + mailbox::LOOK).load(Relaxed) == 0
     }
 
     /// Only for a thread that is stopped, or has finished its call.

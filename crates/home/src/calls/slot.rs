@@ -201,7 +201,7 @@ impl Slot {
             *overtakings = overtakings.saturating_add(1);
         }
         let began_ns = monotonic_ns();
-        self.mailbox.post(packet.nr(), args);
+        self.mailbox.post(packet.nr(), args, packet.sequel);
         self.posted = Some(PostedCall { sequence, packet, args, began_ns, entry, kept: None, cut_to_bytes: None });
         Some(args)
     }
@@ -215,12 +215,17 @@ impl Slot {
     pub fn gather(&mut self, packet: &Packet, result: i64, thread: Option<&Tracee>) -> Outputs {
         if let Some(change) = packet.as_change() {
             self.known_words.note(change, result as u64);
+        } else if let Some(address) = packet.as_take() {
+            self.known_words.set(address, (result.max(0) as u32).saturating_sub(1).into());
+        } else if let Some((address, word)) = packet.as_post().and_then(|at| Some((at, self.known_words.get(at)?))) {
+            self.known_words.set(address, word.wrapping_add(1));
         }
-        match (self.mailbox.buffer_for(packet.size()), thread) {
+        let outputs = match (self.mailbox.buffer_for(packet.size()), thread) {
             (Some(buffer), _) => packet.gather(buffer, result, &self.mailbox),
             (None, Some(thread)) => packet.gather(self.buffers(), result, &Window { thread, regions: None }),
             (None, None) => unreachable!("only a small call is gathered without its thread"),
-        }
+        };
+        outputs.with_look(self.mailbox.found_zero())
     }
 
     fn buffers(&self) -> u64 {
@@ -290,7 +295,10 @@ impl Slot {
         match self.mailbox.result() {
             Some(result) => Progress::Done(result),
             None if registers.rip == code::changed() && registers.eflags & EXCHANGED != 0 => Progress::Done(result),
-            None if !(code::served()..code::delivered()).contains(&registers.rip) => Progress::NotBegun,
+            None if (code::looking()..code::delivered()).contains(&registers.rip) => {
+                Progress::Done(registers.r12 as i64)
+            }
+            None if !(code::served()..code::looking()).contains(&registers.rip) => Progress::NotBegun,
             None if registers.call().is_some() && (is_restart(result) || result == EINTR) => {
                 Progress::Interrupted(result)
             }

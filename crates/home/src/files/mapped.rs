@@ -36,7 +36,7 @@ pub struct Mapped {
 /// Tells one file from another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Identity {
-    device: u64,
+    pub device: u64,
     pub inode: u64,
 }
 

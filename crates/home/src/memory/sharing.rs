@@ -15,6 +15,8 @@ const EARNS_ACCESS_NS: u64 = 250_000;
 const BURST: u64 = 4000;
 /// What is left of that when it leaves again after a stay at home, so that a vain try is soon over.
 const BURST_ON_TRIAL: u64 = 1000;
+/// Accesses that are counted late may be paid for by computing that came before them.
+const MOST_UNCOUNTED: u64 = 128;
 /// So many bytes in bulk count as one more access.
 const BYTES_PER_ACCESS: u64 = 16 << 10;
 /// Many programs are heavy users only while they start, so the first stay at home is short. Each further one is longer.
@@ -32,6 +34,8 @@ pub struct Sharing {
     /// The CPU time away up to which that has been counted.
     counted_ns: u64,
     last_stay: Option<Stay>,
+    /// The file system of its latest shared mapping away, which was not one of devices or of huge pages.
+    pub plain_device: Option<u64>,
 }
 
 struct Stay {
@@ -45,14 +49,23 @@ impl Sharing {
     /// Counts an access, and says whether the process can afford it.
     pub fn affords(&mut self, access: &Access, cpu_ns_away: u64) -> bool {
         let bytes = match access {
-            Access::Word(_) => 0,
+            Access::Word(_) | Access::Take { .. } | Access::Post(_) => 0,
             Access::Read(from) | Access::Copy { from, .. } => from.end.saturating_sub(from.start),
             Access::Write(_, bytes) => bytes.len() as u64,
         };
+        self.count(1 + bytes / BYTES_PER_ACCESS, cpu_ns_away);
+        self.debt <= BURST
+    }
+
+    /// How many small accesses it may make before they are counted.
+    pub fn allowance(&self) -> u64 {
+        BURST.saturating_sub(self.debt).min(MOST_UNCOUNTED)
+    }
+
+    pub fn count(&mut self, accesses: u64, cpu_ns_away: u64) {
         let earned = cpu_ns_away.saturating_sub(self.counted_ns) / EARNS_ACCESS_NS;
         self.counted_ns += earned * EARNS_ACCESS_NS;
-        self.debt = self.debt.saturating_sub(earned) + 1 + bytes / BYTES_PER_ACCESS;
-        self.debt <= BURST
+        self.debt = self.debt.saturating_sub(earned) + accesses;
     }
 
     /// The process is coming home because of its shared memory, and should not leave again at once.

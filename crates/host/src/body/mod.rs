@@ -67,6 +67,10 @@ struct Body {
     watched: Vec<Range<u64>>,
     /// Its CPU time at its last access to that, or else at its arrival.
     accessed_at_ns: u64,
+    semaphores: shared_memory::Semaphores,
+    held_lock: shared_memory::HeldLock,
+    /// Counts the turns in which its task did more than wait.
+    events: u64,
     /// Home has said so, and is not asked again before each large call.
     is_too_large_for_home: bool,
     /// The calls whose data has yet to be copied out of it.
@@ -127,6 +131,9 @@ impl Body {
             regions,
             watched: Vec::new(),
             accessed_at_ns: 0,
+            semaphores: Default::default(),
+            held_lock: Default::default(),
+            events: 0,
             is_too_large_for_home: false,
             uncopied: Vec::new(),
             allocations: Allocations::default(),
@@ -177,6 +184,7 @@ impl Body {
     async fn turn(&mut self) -> anyhow::Result<()> {
         self.collect_counts();
         self.send_deferred_if_due();
+        self.events += 1;
         if let Some((tid, packet)) = self.uncopied.pop() {
             Box::pin(self.copy_inputs(tid, packet)).await
         } else if self.is_suspended != self.must_suspend() {
@@ -219,11 +227,12 @@ impl Body {
             Box::pin(self.replay()).await
         } else if self.departure.is_some() {
             self.keep_pace().await
-        } else if self.threads.values().all(Thread::waits_for_runner) {
-            self.handle.lie_dormant().await;
-            Ok(())
         } else {
-            self.handle.wakeup.notified().await;
+            self.events -= 1;
+            match self.threads.values().all(Thread::waits_for_runner) {
+                true => self.handle.lie_dormant().await,
+                false => self.handle.wakeup.notified().await,
+            }
             Ok(())
         }
     }

@@ -12,16 +12,18 @@ use super::packet::Watch;
 use super::pieces::Span;
 use super::{Outputs, Packet};
 use crate::Pid;
-use crate::access::{Access, BULK_BYTES, CHANGE_CALL, Change, EXCHANGE_CALL};
+use crate::access::{Access, BULK_BYTES, CHANGE_CALL, Change, EXCHANGE_CALL, POST_CALL, Sequel, TAKE_CALL, semaphore};
 
 const PROCESS_VM_READV: u64 = 310;
 const PROCESS_VM_WRITEV: u64 = 311;
 const VECTOR_BYTES: usize = 16;
+/// Adds one. Its comparison never holds, so only the first of its two wakes is made.
+const ADD_ONE: i32 = libc::FUTEX_OP_ADD << 28 | libc::FUTEX_OP_CMP_LT << 24 | 1 << 12;
 
 impl Packet {
     /// The packet with which the deputy thread `tid` carries out the access.
-    pub fn of_access(access: &Access, tid: Pid) -> Packet {
-        match access {
+    pub fn of_access(access: &Access, sequel: Option<Sequel>, tid: Pid) -> Packet {
+        let packet = match access {
             &Access::Word(Change { address, bits, keep, flip, add, expected }) => {
                 let nr = if expected.is_some() { EXCHANGE_CALL } else { CHANGE_CALL };
                 Packet::plain(nr, [address, bits, keep, flip, add, expected.unwrap_or(0)])
@@ -44,7 +46,24 @@ impl Packet {
                 let to = *to..to.saturating_add(len(from));
                 transfer(PROCESS_VM_WRITEV, tid, from.clone(), &[to], &[])
             }
-        }
+            &Access::Take { address, is_waiter } => Packet::plain(
+                TAKE_CALL,
+                [address, u64::MAX, u64::MAX, 0, semaphore::taken(is_waiter).wrapping_neg(), 0],
+            ),
+            &Access::Post(address) => {
+                Packet::plain(POST_CALL, [address, libc::FUTEX_WAKE_OP as u64, 1, 0, address, ADD_ONE as u64])
+            }
+        };
+        Packet { sequel, ..packet }
+    }
+
+    /// The semaphore that it tries to take, at once or after a sleep.
+    pub fn as_take(&self) -> Option<u64> {
+        (self.nr == TAKE_CALL || self.sequel == Some(Sequel::Take)).then_some(self.args[0])
+    }
+
+    pub fn as_post(&self) -> Option<u64> {
+        (self.nr == POST_CALL).then_some(self.args[0])
     }
 
     /// If it is the packet of an [`Access::Word`].
@@ -59,6 +78,15 @@ impl Outputs {
     /// What an [`Access::Read`] has read.
     pub fn bytes(&self) -> &[u8] {
         &self.0.bytes
+    }
+
+    /// The answer to a [`Sequel::Look`].
+    pub fn found_zero(&self) -> bool {
+        self.1
+    }
+
+    pub fn with_look(self, found_zero: bool) -> Self {
+        Self(self.0, found_zero)
     }
 }
 

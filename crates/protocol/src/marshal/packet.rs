@@ -14,6 +14,7 @@ use super::leftovers::Leftovers;
 use super::pack::PARTLY_BAD;
 use super::pieces::{Pieces, Span, split};
 use super::{MAX_SIZE, Memory, Outputs, PIECE_BYTES};
+use crate::access::Sequel;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Packet {
@@ -26,6 +27,7 @@ pub struct Packet {
     /// Where in `inputs.bytes` there are more such offsets.
     pub(super) relative_words: Vec<u32>,
     pub(super) watches: Vec<Watch>,
+    pub sequel: Option<Sequel>,
     /// Where in the caller's memory the end of `inputs.bytes` still is: see [`Packet::read_more`].
     #[serde(skip)]
     pub(super) unread: VecDeque<Range<u64>>,
@@ -50,7 +52,7 @@ impl Packet {
     /// A call without buffers.
     pub fn plain(nr: u64, args: [u64; 6]) -> Packet {
         let (inputs, relative_words, watches, unread) = Default::default();
-        Packet { nr, args, relative_args: 0, size: 0, inputs, relative_words, watches, unread }
+        Packet { nr, args, relative_args: 0, size: 0, inputs, relative_words, watches, sequel: None, unread }
     }
 
     /// A call in which `args[arg]` points at these bytes.
@@ -73,7 +75,7 @@ impl Packet {
 
     /// All of it but the registers that the call does not use, and the leftovers in its output buffers. Both hold whatever the program left there.
     pub fn essence(&self) -> impl Serialize {
-        let Self { nr, args, relative_args, size, inputs, relative_words, watches, unread: _ } = self;
+        let Self { nr, args, relative_args, size, inputs, relative_words, watches, sequel: _, unread: _ } = self;
         let used = &args[..roam_abi::table::shape(*nr, args).map_or(args.len(), <[_]>::len)];
         let mut inputs = Cow::Borrowed(inputs);
         for watch in watches {
@@ -224,7 +226,7 @@ impl Packet {
                 }
             }
         }
-        Outputs(reader.pieces)
+        Outputs(reader.pieces, false)
     }
 
     /// Whether [`Packet::lay_out`] succeeds wherever the memory is there.

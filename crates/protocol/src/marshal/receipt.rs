@@ -7,7 +7,7 @@ use super::pieces::{Pieces, Span, split};
 
 /// The bytes that the kernel wrote to scratch memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outputs(pub(super) Pieces);
+pub struct Outputs(pub(super) Pieces, pub(super) bool);
 
 impl Outputs {
     /// How many bytes the kernel wrote.
@@ -59,11 +59,11 @@ impl Receipt {
             [Target { span, .. }] if bytes.len() <= span.len as usize => [Span { len: bytes.len() as u32, ..span }],
             _ => return None,
         };
-        Some(Outputs(Pieces { spans: spans.into_iter().collect(), bytes: bytes.to_vec() }))
+        Some(Outputs(Pieces { spans: spans.into_iter().collect(), bytes: bytes.to_vec() }, false))
     }
 
     /// What `unpack` would write, and where.
-    pub fn pieces<'a>(&self, Outputs(outputs): &'a Outputs) -> Option<Vec<(u64, &'a [u8])>> {
+    pub fn pieces<'a>(&self, Outputs(outputs, _): &'a Outputs) -> Option<Vec<(u64, &'a [u8])>> {
         outputs.is_whole().then_some(())?;
         split(&outputs.spans, &outputs.bytes).map(|(span, bytes)| Some((self.address(span)?, bytes))).collect()
     }

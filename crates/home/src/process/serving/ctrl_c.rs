@@ -4,23 +4,20 @@
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
 //! accesses pause, stops the body, and sends the signal if that has computed since and no access has crossed the order.
 //!
-//! Nothing in the job knows when a key was pressed, but the sender of a `kill` does. That signal comes with the first result that
-//! could tell of anything later. Only a pool's worker is still let through a whole use of its queue, which its siblings keep changing.
+//! The sender may go on to do something else, which must not overtake the signal. So that comes with the first result that tells the
+//! thread anything new. If that finds the thread about to take a lock after all, it *yields*: it stands back for a moment, in which
+//! the others can finish with the lock (journal/cause-delayed-interrupts.md).
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::{PAGE, SignalInfo};
 use roam_os::maps::{self, Region};
 use roam_os::procfs::Fields;
-use roam_os::task;
-use roam_os::tracee::Tracee;
-use roam_protocol::Pid;
-use roam_protocol::access::KnownWords;
-use roam_protocol::link::{News, Order};
-use roam_stub::layout::ZONE;
-use rustix::fs::{FileType, Statx};
+use roam_protocol::access::{KnownWords, TAKE_CALL, semaphore};
+use roam_protocol::link::{Call, News, Order, Request};
+use roam_protocol::marshal::Packet;
+use roam_protocol::{Epoch, Pid};
 use tokio::time::Instant;
 
 use crate::calls::slot::{PostedCall, Progress, Slot};
@@ -34,8 +31,6 @@ const SHORT_PAUSE: Duration = Duration::from_millis(3);
 /// For a body that cannot be asked. Longer than the few calls that a pool's worker makes under its lock, on a busy host.
 const LONG_PAUSE: Duration = Duration::from_millis(30);
 const LONGEST_DELAY: Duration = Duration::from_millis(1000);
-/// A pool's queues are older than the two descriptors that a worker has for each elder sibling.
-const MOST_DESCRIPTORS: usize = 64;
 /// How the files of `sem_open` begin. musl makes one under the second name, which its mapping keeps.
 const SEMAPHORE_NAMES: [&str; 2] = ["sem.", "tmp-"];
 
@@ -47,33 +42,44 @@ pub struct CtrlC {
     is_on_its_way: bool,
     /// No call is answered before that stop, or this time.
     awaited_until: Option<Instant>,
+    yielding: Option<Box<Yielding>>,
 }
 
 struct Delayed {
     info: SignalInfo,
     deadline: Instant,
     stage: Stage,
-    /// Only after a key, or in a pool: by descriptor, the bytes that its pipes held then, less those that it has read since.
-    older_bytes: Option<BTreeMap<i32, u64>>,
 }
 
-impl Delayed {
-    /// Whether the result of the call in hand may go before the signal. After a key or in a pool, that is any part of using a lock, and a
-    /// whole message from a queue, half of which would otherwise be left to the next worker.
-    fn admits(&mut self, call: &PostedCall, known: &KnownWords, result: i64) -> bool {
-        let Some(older_bytes) = &mut self.older_bytes else {
-            return call.packet.as_change().is_some_and(|change| known.holds(change.address, result as u64));
-        };
-        match call.packet.nr() as i64 {
-            libc::SYS_futex | libc::SYS_process_vm_readv | libc::SYS_process_vm_writev => true,
-            libc::SYS_write => result > 0,
-            libc::SYS_read if result > 0 => {
-                let older = older_bytes.get_mut(&(call.args[0] as i32));
-                older.filter(|bytes| **bytes >= result as u64).map(|bytes| *bytes -= result as u64).is_some()
-            }
-            _ => call.packet.as_change().is_some(),
-        }
+/// Of the first thread, in which Python acts on signals.
+struct Yielding {
+    until: Instant,
+    /// It counts as being on its way, so a signal or a move withdraws it.
+    call: Option<(Epoch, Call)>,
+}
+
+/// Whether this result may go before the signal.
+fn may_overtake(packet: &Packet, known: &KnownWords, result: i64) -> bool {
+    if let Some(address) = packet.as_take() {
+        known.value(address) == Some(result as u32) && (result > 0 || packet.nr() == TAKE_CALL)
+    } else if let Some(address) = packet.as_post() {
+        // No post tells anything. But one that gives a lock back is a good moment.
+        known.value(address) != Some(0)
+    } else {
+        packet.as_change().is_some_and(|change| known.get(change.address) == Some(result as u64))
     }
+}
+
+/// Whether it is a step of taking a semaphore.
+fn is_locking(packet: &Packet) -> bool {
+    let is_sleep = packet.nr() == libc::SYS_futex as u64
+        && packet.args()[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT_BITSET;
+    is_sleep || packet.as_take().is_some() || packet.as_change().is_some_and(|change| change.add == semaphore::WAITER)
+}
+
+/// Whether it is such a step, and the signal would come with its result.
+fn is_locking_blindly(packet: &Packet, known: &KnownWords) -> bool {
+    is_locking(packet) && (packet.nr() != TAKE_CALL || known.value(packet.args()[0]).is_none())
 }
 
 #[derive(Clone, Copy)]
@@ -126,7 +132,7 @@ impl CtrlC {
     }
 
     pub fn is_delayed(&self) -> bool {
-        self.delayed.is_some() || self.keeps_results()
+        self.delayed.is_some() || self.keeps_results() || self.yielding.is_some()
     }
 
     pub fn keeps_results(&self) -> bool {
@@ -134,7 +140,11 @@ impl CtrlC {
     }
 
     pub fn due(&self) -> Option<Instant> {
-        self.next_stage().into_iter().chain(self.awaited_until).min()
+        [self.next_stage(), self.awaited_until, self.yielding.as_ref().map(|it| it.until)].into_iter().flatten().min()
+    }
+
+    fn begin_yielding(&mut self) {
+        self.yielding.get_or_insert_with(|| Box::new(Yielding { until: Instant::now() + LONGEST_DELAY, call: None }));
     }
 
     fn next_stage(&self) -> Option<Instant> {
@@ -173,8 +183,8 @@ impl Process {
         let (tracee, is_own) = (thread.tracee.clone(), thread.group == self.pid);
         let info = tracee.signal_info()?;
         let slot = self.threads.slot(tid)?;
-        let is_asleep =
-            slot.posted.is_some() && matches!(slot.progress(&tracee.registers()?), Progress::Interrupted(_));
+        let progress = slot.progress(&tracee.registers()?);
+        let is_asleep = slot.posted.is_some() && matches!(progress, Progress::Interrupted(_));
         let is_woken = !is_asleep && slot.posted.as_ref().is_some_and(|it| it.packet.nr() == libc::SYS_futex as u64);
         if self.ctrl_c.delayed.is_some() {
             // An access may have crossed the signal that was sent again.
@@ -185,16 +195,26 @@ impl Process {
             let is_exit = |call: &PostedCall| call.packet.nr() == libc::SYS_exit_group as u64;
             let is_leaving = self.threads.slots().any(|slot| slot.posted.as_ref().is_some_and(is_exit));
             return Ok(!is_leaving && self.ctrl_c.take_back());
-        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep || !maps::list(tid.0)?.iter().any(is_semaphore) {
+        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep || !self.review_known_values(tid)? {
             return Ok(false);
-        } else if is_woken {
+        }
+        if let Slot { posted: Some(PostedCall { packet, .. }), known_words, .. } = self.threads.slot(tid)? {
+            match (progress, packet.as_take()) {
+                // The thread itself took it before the signal could stop that.
+                (Progress::Done(word @ 1..), Some(address)) => known_words.set(address, word as u64),
+                _ if tid == self.pid && is_locking_blindly(packet, known_words) => {
+                    self.ctrl_c.begin_yielding();
+                    return Ok(false);
+                }
+                _ => {}
+            }
+        }
+        if is_woken {
             // It is about to take a lock.
             self.ctrl_c.note_access();
         }
         let (deadline, stage) = (Instant::now() + LONGEST_DELAY, Stage::AwaitingPause(SHORT_PAUSE));
-        let older_bytes =
-            (info.code() == libc::SI_KERNEL || self.is_in_pool(tid)?).then(|| bytes_in_pipes(&tracee, self.pid));
-        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage, older_bytes }));
+        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage }));
         // It may have been held at a lock.
         if self.record.is_held_away() {
             self.end_hold();
@@ -202,31 +222,49 @@ impl Process {
         Ok(true)
     }
 
-    /// Whether all its shared memory is such as a pool has: semaphores or nameless files, which others in the job map too.
-    fn is_in_pool(&self, tid: Pid) -> io::Result<bool> {
-        let mut own = maps::list(tid.0)?;
-        own.retain(|region| {
-            region.shared && region.protection & libc::PROT_WRITE != 0 && !ZONE.contains(&region.range.start)
-        });
-        let mut others = self.job.processes.all().into_iter().filter(|other| other.pid != self.pid);
-        Ok(own.iter().all(|region| is_semaphore(region) || region.name.ends_with("(deleted)"))
-            && others.any(|other| {
-                let theirs = maps::list(other.pid.0).unwrap_or_default();
-                own.retain(|region| !theirs.iter().any(|it| it.shared && it.inode == region.inode));
-                own.is_empty()
-            }))
+    /// Has its threads forget the values of semaphores that others have changed since. Returns false if it has no semaphore.
+    fn review_known_values(&mut self, tid: Pid) -> io::Result<bool> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let semaphores: Vec<_> = maps::list(tid.0)?.into_iter().filter(is_semaphore).map(|it| it.range.start).collect();
+        for slot in self.threads.slots() {
+            let in_hand = slot.posted.as_ref().and_then(|call| call.packet.as_take().or(call.packet.as_post()));
+            slot.known_words.retain(|address, word| {
+                let is_unchanged = || tracee.read_words(address).is_ok_and(|[now]| now as u32 == word as u32);
+                in_hand == Some(address) || !semaphores.contains(&address) || is_unchanged()
+            });
+        }
+        Ok(!semaphores.is_empty())
+    }
+
+    /// Gives the call back, unless it is to be made later.
+    pub fn yield_to_ctrl_c(&mut self, call: Call) -> io::Result<Option<Call>> {
+        let (Request::Packet(packet), Ok(slot)) = (&call.request, self.threads.slot(call.tid)) else {
+            return Ok(Some(call));
+        };
+        if call.tid != self.pid || !is_locking(packet) || slot.saved_call.is_some() {
+            return Ok(Some(call));
+        } else if self.ctrl_c.delayed.is_some() && is_locking_blindly(packet, &slot.known_words) {
+            self.ctrl_c.begin_yielding();
+            self.end_ctrl_c_delay()?;
+        }
+        let (Some(yielding), Some(body)) = (&mut self.ctrl_c.yielding, self.record.live()) else {
+            return Ok(Some(call));
+        };
+        yielding.call = Some((body.epoch, call));
+        Ok(None)
     }
 
     /// For a call that has this result. Returns true if that has to wait, so as to travel with the signal.
     pub fn sends_ctrl_c_first(&mut self, tid: Pid, result: i64) -> io::Result<bool> {
-        let Some(delayed) = self.ctrl_c.delayed.as_mut() else { return Ok(false) };
         let Slot { posted: Some(call), known_words, .. } = self.threads.slot(tid)? else { return Ok(false) };
-        if delayed.admits(call, known_words, result) {
-            // It may be in the middle of a message or of taking a lock, however long its calls have taken.
-            if call.packet.nr() != libc::SYS_write as u64 {
-                self.ctrl_c.note_access();
-            }
+        if self.ctrl_c.delayed.is_none() {
             return Ok(false);
+        } else if may_overtake(&call.packet, known_words, result) {
+            // It may be in the middle of taking a lock, however long its calls have taken.
+            self.ctrl_c.note_access();
+            return Ok(false);
+        } else if tid == self.pid && is_locking(&call.packet) {
+            self.ctrl_c.begin_yielding();
         }
         self.end_ctrl_c_delay()?;
         let is_awaited = self.ctrl_c.is_on_its_way && recipients::can_take(&self.threads[&tid].tracee, libc::SIGINT);
@@ -242,6 +280,11 @@ impl Process {
 
     pub fn go_on_with_ctrl_c(&mut self) -> io::Result<()> {
         self.ctrl_c.awaited_until.take_if(|until| *until <= Instant::now());
+        if let Some((epoch, call)) =
+            self.ctrl_c.yielding.take_if(|it| it.until <= Instant::now()).and_then(|it| it.call)
+        {
+            self.record.inbox.borrow_mut().push_front(Mail::News(epoch, News::Call(call)));
+        }
         let (Some(due), now) = (self.ctrl_c.next_stage(), Instant::now()) else { return Ok(()) };
         // One that sleeps in a call must be interrupted there. At home its calls are not seen, and it could fork.
         let can_stop = self.record.is_away() && self.threads.slots().all(|slot| slot.posted.is_none());
@@ -291,13 +334,4 @@ fn is_semaphore(region: &Region) -> bool {
     region.shared
         && region.range.end - region.range.start == PAGE
         && SEMAPHORE_NAMES.iter().any(|start| name.starts_with(start))
-}
-
-fn bytes_in_pipes(thread: &Tracee, group: Pid) -> BTreeMap<i32, u64> {
-    let Ok(task) = thread.task() else { return BTreeMap::new() };
-    let is_pipe = |file: Statx| FileType::from_raw_mode(file.stx_mode.into()).is_fifo();
-    let bytes = |number| rustix::io::ioctl_fionread(task::borrow_descriptor(group.0, number).ok()?).ok();
-    let numbers = task.descriptors().into_iter().flatten().take(MOST_DESCRIPTORS);
-    let pipes = numbers.filter(|number| task.descriptor_status(*number).is_ok_and(is_pipe));
-    pipes.filter_map(|number| Some((number, bytes(number)?))).collect()
 }

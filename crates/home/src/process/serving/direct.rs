@@ -40,6 +40,7 @@ impl Process {
         let loan = Loan {
             threads: threads.collect(),
             tally: self.record.tally.get(),
+            accesses_left: self.program.sharing.allowance(),
             reads_views: self.program.views.is_reader || self.filters.has_signalfd,
             change_count: Some(change_count),
             wakeup: self.record.wakeup.clone(),
@@ -59,6 +60,7 @@ impl Process {
             }
         };
         self.record.tally.set(loan.tally);
+        self.count_lent_accesses(loan.accesses_left);
         for lent in loan.threads {
             let (written, LentThread { tid, slot, write, .. }) = (lent.written(), lent);
             let thread = self.threads.get_mut(&tid).expect("only the task changes the list of threads");

@@ -23,7 +23,7 @@ const MOVE_CPU_NS: u64 = 2_000_000;
 impl Process {
     /// Turns an access into a call for the deputy thread, or into a reason to come home. Leaves other calls as they are.
     pub async fn consider_access(&mut self, call: Call) -> Call {
-        let Request::Access(access) = &call.request else { return call };
+        let Request::Access(access, sequel) = &call.request else { return call };
         if let Ok(slot) = self.threads.slot(call.tid) {
             // The thread has gone on to other things.
             slot.saved_call = None;
@@ -35,10 +35,18 @@ impl Process {
         let request = match self.program.sharing.affords(access, self.computed_away_ns())
             || !self.placing.may_return_at_will().await
         {
-            true => Request::Packet(Packet::of_access(access, call.tid)),
+            true => Request::Packet(Packet::of_access(access, *sequel, call.tid)),
             false => Request::CannotShare(sharing::HEAVY.to_owned()),
         };
         Call { request, ..call }
+    }
+
+    /// A link thread has left this much of the allowance.
+    pub(super) fn count_lent_accesses(&mut self, left: u64) {
+        if let made @ 1.. = self.program.sharing.allowance().saturating_sub(left) {
+            self.program.sharing.count(made, self.computed_away_ns());
+            self.ctrl_c.note_access();
+        }
     }
 
     pub fn stop_sharing(&mut self, reason: String) {
@@ -92,12 +100,25 @@ impl Process {
         Ok(Backing::File { file: id, offset: region.offset, shared: region.shared })
     }
 
+    /// For a shared mapping that has just been made. Asking the kernel takes time for every mapping that the process has.
+    fn with_flags(&mut self, tid: Pid, region: Region) -> anyhow::Result<Region> {
+        let file = self.job.files.behind(&self.threads.at(tid)?.tracee, &region)?;
+        let is_writable = region.protection & libc::PROT_WRITE != 0;
+        // If a writer maps a file for reading, only the kernel knows whether a seal keeps it from writing later.
+        if self.program.sharing.plain_device == Some(file.identity.device) && is_writable == file.is_writer {
+            return Ok(Region { flags: if is_writable { "mw" } else { "" }.to_owned(), ..region });
+        }
+        let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range == region.range);
+        let detailed = detailed.context("a mapping that is not there")?;
+        obstacles::mapping(&detailed)?;
+        self.program.sharing.plain_device = Some(file.identity.device);
+        Ok(detailed)
+    }
+
     /// What the body should put where the deputy thread has just mapped `range`, which is part of `region`.
     pub async fn outcome_of_map(&mut self, tid: Pid, mut region: Region, range: Range<u64>) -> anyhow::Result<Outcome> {
         if region.shared {
-            let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range == region.range);
-            region = detailed.context("a mapping that is not there")?;
-            obstacles::mapping(&region)?;
+            region = self.with_flags(tid, region)?;
         }
         let backing = self.backing_of(tid, &region, vec![range.clone()]).await?;
         self.check_part(tid, &region, &range).await?;

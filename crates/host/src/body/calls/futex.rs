@@ -86,8 +86,9 @@ impl Waiting {
 
 impl Body {
     pub async fn on_futex(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        let takes = self.takes_after(tid, &args);
         if self.forward_futex(tid, args)? {
-            return Ok(());
+            return if takes { self.prepare_to_take(tid, args[0]).await } else { Ok(()) };
         } else if !is_wait(libc::SYS_futex as u64, &args) || args[TIMEOUT] == 0 {
             return self.allow(tid);
         }

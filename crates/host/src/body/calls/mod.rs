@@ -43,7 +43,7 @@ use self::reads::Verdict;
 use self::repeats::Cacheable;
 use super::Body;
 use super::moves::stale;
-use super::shared_memory::{AWKWARD, Pending};
+use super::shared_memory::{AWKWARD, Operation, Pending};
 use super::thread::{State, Unfinished};
 use crate::session::{BodyHandle, Meter};
 
@@ -80,6 +80,7 @@ impl Outstanding {
             | Then::Clone(_) => true,
             Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) | Then::Exec(_) => false,
             Then::Exit | Then::ReturnFromSignal | Then::TakeSignals | Then::Carry(..) | Then::AnsweredEarly => false,
+            Then::Semaphore(_) => false,
         }
     }
 }
@@ -105,6 +106,7 @@ pub(super) enum Then {
     Attach(Receipt),
     Detach(u64),
     Access(Box<Pending>),
+    Semaphore(Box<Operation>),
     Clone(Birth),
     /// The call gives the deputy the flags of this signal stack, and the thread is parked before its exec.
     Exec([u64; 3]),
@@ -289,7 +291,8 @@ impl Body {
     }
 
     /// The thread stays where it is until the request is answered or withdrawn.
-    pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
+    pub(super) fn ask(&mut self, tid: Pid, mut request: Request, then: Then) -> anyhow::Result<()> {
+        self.follow_semaphores(tid, &mut request, &then);
         let trip = self.begin_trip(&request);
         let (effect, table_changes) = (self.begin_effect(tid, &request), self.descriptors.table_changes);
         let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
@@ -331,7 +334,7 @@ impl Body {
         let is_return = thread.call().is_some_and(|call| matches!(call.then, Then::ReturnFromSignal));
         let precedes_repeat = thread.is_repeating && is_return;
         let cpu_ns = self.meter(|meter| meter.cpu_ns());
-        if matches!(call.request, Request::Access(_)) {
+        if matches!(call.request, Request::Access(..)) {
             self.accessed_at_ns = cpu_ns;
         }
         self.session.send_call(self.handle.epoch, Call { is_return, precedes_repeat, cpu_ns, ..call });
@@ -382,6 +385,9 @@ impl Body {
             && self.is_own_thread(tid);
         self.end_effect(call.effect, &outcome, is_sure);
         self.end_trip(tid, call.trip, &outcome);
+        if signals.is_empty() {
+            self.note_look(&outcome);
+        }
         let tracee = self.tracee(tid)?;
         // The buffers may be on the disk, for which only this body should wait.
         if let (
@@ -425,7 +431,10 @@ impl Body {
                 self.finish_detach(tid, address, &left).await.map(|()| Some(0))?
             }
             (Then::Access(pending), Outcome::Done { result, outputs }) => {
-                self.finish_access(tid, &pending, (result, outputs.bytes()), signals.is_empty()).await.map(|()| None)?
+                self.finish_access(tid, &pending, (result, &outputs), signals.is_empty()).await.map(|()| None)?
+            }
+            (Then::Semaphore(operation), Outcome::Done { result, .. }) => {
+                self.finish_operation(tid, *operation, result, signals.is_empty()).await?
             }
             (Then::Clone(birth), Outcome::Born { tid: born, .. }) => self.finish_clone(tid, birth, born, child).await?,
             (Then::Carry(nr, args), Outcome::TooLargeForHome) => {
@@ -485,7 +494,7 @@ impl Body {
         let is_in_call = !matches!(
             then,
             None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..))
-        );
+        ) && !matches!(then, Some(Then::Semaphore(operation)) if !operation.is_call());
         self.park_for_handler(tid).await?;
         self.withdraw_call(tid, true).await?;
         if is_in_call {
@@ -503,6 +512,7 @@ impl Body {
     }
 
     async fn withdraw_call(&mut self, tid: Pid, is_for_signal: bool) -> anyhow::Result<()> {
+        self.semaphores.forget_thread(tid);
         let thread = self.thread(tid)?;
         thread.sequence_counter.withdraw();
         // Home may have what is left of a sleep, and waits for the call to be made again.

@@ -11,8 +11,9 @@ use roam_abi::cpu::Registers;
 use roam_image::thread;
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
-use roam_protocol::access::{Access, BULK_BYTES, Change};
+use roam_protocol::access::{Access, BULK_BYTES, Change, Sequel, semaphore};
 use roam_protocol::link::Request;
+use roam_protocol::marshal::Outputs;
 use roam_stub::code;
 use roam_stub::layout::SCRIPT_DATA;
 
@@ -37,25 +38,31 @@ pub struct Pending {
     decoded: Decoded,
     /// The result of a bulk access that is complete. None for a word.
     bytes: Option<u64>,
+    /// It makes the thread a waiter of this semaphore, and home looks at the scope of that.
+    awaited: Option<u64>,
 }
 
 impl Body {
     /// The thread is parked before an instruction that has met a stand-in.
     pub async fn on_access(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
-        let (registers, mut code) = (tracee.registers()?, [0; instruction::LONGEST]);
-        let len = tracee.read_some(registers.rip, &mut code);
-        let Some(decoded) = Decoded::new(&code[..len], &registers) else {
-            return self.cannot_share(tid, &format!("{UNUSUAL} ({})", instruction::name(&code[..len])));
+        let registers = tracee.registers()?;
+        let Some(decoded) = Decoded::at(&tracee, &registers) else {
+            return self.cannot_share(tid, &format!("{UNUSUAL} ({})", instruction::name(&tracee, registers.rip)));
         };
+        if self.begin_operation(tid, &decoded).await? {
+            return Ok(());
+        }
         match self.access_of(tid, &decoded).await? {
             Ok(access) => {
                 let bytes = match &access {
-                    Access::Word(_) => None,
+                    Access::Word(_) | Access::Take { .. } | Access::Post(_) => None,
                     Access::Read(from) | Access::Copy { from, .. } => Some(from.end - from.start),
                     Access::Write(_, bytes) => Some(bytes.len() as u64),
                 };
-                self.ask(tid, Request::Access(access), Then::Access(Box::new(Pending { decoded, bytes })))
+                let awaited = self.awaited_by(tid, &decoded);
+                let request = Request::Access(access, awaited.map(|at| Sequel::Look(at + semaphore::SCOPE)));
+                self.ask(tid, request, Then::Access(Box::new(Pending { decoded, bytes, awaited })))
             }
             Err(reason) => self.cannot_share(tid, reason),
         }
@@ -65,12 +72,12 @@ impl Body {
     pub async fn finish_access(
         &mut self,
         tid: Pid,
-        Pending { decoded, bytes }: &Pending,
-        (result, read): (i64, &[u8]),
+        Pending { decoded, bytes, awaited }: &Pending,
+        (result, outputs): (i64, &Outputs),
         may_ask: bool,
     ) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
-        let (registers, word) = (tracee.registers()?, result.to_le_bytes());
+        let (registers, word, read) = (tracee.registers()?, result.to_le_bytes(), outputs.bytes());
         let after = match &decoded.effect {
             &Effect::String { size, count, fill } => {
                 let done =
@@ -89,6 +96,9 @@ impl Body {
             Effect::Store(range) if decoded.is_x87() => self.run_on_copy(tid, decoded, range, &[]).await?,
             Effect::Store(_) | Effect::Set(..) => Some(Registers { rip: decoded.next_rip(), ..registers }),
         };
+        if let Some(address) = awaited.filter(|_| may_ask) {
+            self.semaphores.note_waiter(tid, address, outputs.found_zero());
+        }
         match after {
             Some(after) => Ok(tracee.set_registers(after)?),
             None if may_ask => self.cannot_share(tid, FAULTS),
@@ -96,7 +106,7 @@ impl Body {
         }
     }
 
-    fn cannot_share(&mut self, tid: Pid, reason: &str) -> anyhow::Result<()> {
+    pub(super) fn cannot_share(&mut self, tid: Pid, reason: &str) -> anyhow::Result<()> {
         self.ask(tid, Request::CannotShare(format!("it {reason}")), Then::Nothing)
     }
 

@@ -4,13 +4,15 @@
 //! SIGBUS, and every other stays the SIGSEGV that it should be, whatever `mprotect` and `fork` have done unseen.
 
 mod accesses;
+mod held_lock;
+mod semaphores;
 
 use std::cell::Cell;
 use std::ops::Range;
 
 use anyhow::ensure;
 use libc::{PROT_READ, PROT_WRITE};
-use roam_abi::cpu::signal_bit;
+use roam_abi::cpu::{PAGE, signal_bit};
 use roam_abi::filter;
 use roam_abi::shape::{Arg, Len, Source};
 use roam_abi::table;
@@ -20,12 +22,15 @@ use roam_image::window::Window;
 use roam_os::maps::Region;
 use roam_os::procfs::Fields;
 use roam_protocol::Pid;
+use roam_protocol::access::Sequel;
 use roam_protocol::image::{Backing, Mapping, Rights};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{self, Memory, Packet, Receipt};
 use roam_stub::layout::CODE;
 
 pub(super) use self::accesses::Pending;
+pub(super) use self::held_lock::HeldLock;
+pub(super) use self::semaphores::{Operation, Semaphores};
 use super::Body;
 use super::calls::{Then, futex};
 
@@ -51,7 +56,8 @@ impl Body {
             }
         }
         ensure!(unwatched.len() <= MOST_AT_ONCE, "it has shared memory in too many places");
-        if !unwatched.is_empty() {
+        if let Some(first) = unwatched.first_mut() {
+            first.start = first.start.saturating_sub(spare_bytes(self.watched.len()));
             script.wear(&filter::watch(&unwatched, CODE));
             // The kernel limits the length of all filters together, and so this list.
             self.watched.extend(unwatched);
@@ -166,9 +172,13 @@ impl Body {
                 .ok(),
             false => Some(Packet::plain(FUTEX, args)),
         };
-        match packet.filter(|_| are_at_home) {
-            Some(packet) => self.ask(tid, Request::Packet(packet), Then::Result)?,
-            None => self.refuse(tid, FUTEX, AWKWARD)?,
+        match (packet.filter(|_| are_at_home), self.semaphores.sleep_of(tid, &args)) {
+            (Some(mut packet), Some(sleep)) => {
+                packet.sequel = self.takes_after(tid, &args).then_some(Sequel::Take);
+                self.ask(tid, Request::Packet(packet), Then::Semaphore(Box::new(sleep)))?
+            }
+            (Some(packet), None) => self.ask(tid, Request::Packet(packet), Then::Result)?,
+            (None, _) => self.refuse(tid, FUTEX, AWKWARD)?,
         }
         Ok(true)
     }
@@ -216,6 +226,14 @@ impl Body {
         }
         self.refuse(tid, registers.rax, AWKWARD)
     }
+}
+
+/// Each filter makes the next one slower to put on. So once there are many, each covers twice as much of where the next mappings
+/// will go. Other memory that comes to lie there costs only false alarms.
+fn spare_bytes(watched_places: usize) -> u64 {
+    const MANY: usize = 64;
+    const MOST_DOUBLINGS: usize = 10;
+    watched_places.checked_sub(MANY).map_or(0, |more| (MANY as u64 * PAGE) << more.min(MOST_DOUBLINGS))
 }
 
 /// The length of a buffer, if the arguments alone tell it.

@@ -21,7 +21,7 @@ impl Reach {
     pub fn of(request: &Request) -> Self {
         match request {
             Request::Packet(packet) => Self::of_call(packet.nr() as i64, packet.args().map(|arg| arg as i32)),
-            Request::Access(_) | Request::TakeSignals => Self::Looks,
+            Request::Access(..) | Request::TakeSignals => Self::Looks,
             Request::Clone { flags } if flags & CLONE_PIDFD as u64 == 0 => Self::Alters,
             _ => Self::Anything,
         }
