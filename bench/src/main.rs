@@ -21,6 +21,7 @@ mod night;
 mod no_gain;
 mod no_slower;
 mod peers;
+mod pool_rate;
 mod scale;
 mod shift;
 mod signals;
@@ -109,6 +110,8 @@ enum Part {
     Pool,
     /// Such a pool with a worker for every three tasks of 1 s: 1,000 workers on 24 cores
     WidePool,
+    /// Short tasks a second for the workers of multiprocessing, concurrent.futures and joblib, all away
+    PoolRate,
     /// Programs whose main thread waits while two others compute, and whose memory grows tenfold late
     Threads,
     /// 1,000 appends to one log a CPU second, and a counter under flock
@@ -238,6 +241,7 @@ fn main() -> Result<()> {
             Part::Farm => measure(Case::of(Program::Farm, 500))?,
             Part::Pool => measure(Case::of(Program::Pool, 500))?,
             Part::WidePool => measure(Case { seconds: 1.0, ..Case::of(Program::WidePool, 3000) })?,
+            Part::PoolRate => pool_rate::measure(&size)?,
             Part::Threads => measure(Case::of(Program::Threads, 500))?,
             Part::Appender => measure(Case::of(Program::Appender, 500))?,
             Part::Equal => measure(Case { name: "equal".into(), seconds: 20.0, ..Case::of(Program::Farm, 30) })?,
