@@ -1,5 +1,7 @@
 # Sending a family's memory once
 
+For a parent that forks on a host, see [forks-away](forks-away.md).
+
 ## The problem
 A parent builds a table and forks 500 children. Sent one by one, 500 times 50 MB take 214 s of a 1 Gbit/s link, for a job
 that 24 cores can do in 42 s. Leaving young does not help, since a child is born with all its memory. The figures before and

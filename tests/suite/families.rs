@@ -42,6 +42,50 @@ fn each_child_has_its_own_seed_and_plain_anonymous_memory() {
     assert_children_pass(&home, &job);
 }
 
+/// The children are born on n1.
+fn start_family_away(home: &Node, megabytes: u64, children: usize) -> (Job, Vec<i32>) {
+    let (job, parent) = home.start_program("", &format!("family {megabytes}"));
+    home.move_to(parent, "n1");
+    let children = (0..children).map(|_| fork(&job)).collect();
+    (job, children)
+}
+
+#[test]
+fn the_children_of_a_parent_that_is_away_take_its_table_to_each_host_once() {
+    let lab = Lab::with_nodes(4);
+    let home = lab.node(0);
+    let (job, mut children) = start_family_away(&home, 32, 2);
+    let sent = || lab.nodes().map(|node| node.bytes_sent()).sum::<u64>();
+    let (before, before_at_home) = (sent(), home.bytes_sent());
+    for host in ["n2", "n3", "n2", "n3", "n2", "n3"] {
+        children.push(fork(&job));
+        assert!(bytes_sent(&home, children[children.len() - 1], host) < MB);
+    }
+    assert!(bytes_sent(&home, children[0], "n2") < MB, "one that is older than the snapshot has its pages too");
+    assert!(bytes_sent(&home, children[2], "n1") < MB);
+    assert!(sent() - before < 80 * MB, "the nodes sent {} bytes", sent() - before);
+    assert!(home.bytes_sent() - before_at_home < 8 * MB);
+    let before = sent();
+    for child in [children[1], fork(&job), fork(&job)] {
+        home.move_to(child, "home");
+    }
+    assert!(sent() - before < 48 * MB, "three came home with {} bytes", sent() - before);
+    assert_children_pass(&home, &job);
+}
+
+#[test]
+fn the_death_of_the_host_on_which_they_were_born_costs_those_who_have_left_only_time() {
+    let lab = Lab::with_nodes(4);
+    let home = lab.node(0);
+    let (job, children) = start_family_away(&home, 16, 3);
+    children.iter().for_each(|child| assert!(bytes_sent(&home, *child, "n2") < MB));
+    let parent = home.ps().iter().find(|row| row["node"] == "n1").and_then(|row| row["pid"].as_i64());
+    home.move_to(parent.expect("the parent on n1") as i32, "home");
+    lab.node(1).crash();
+    children.iter().for_each(|child| drop(home.move_to(*child, "n3")));
+    assert_children_pass(&home, &job);
+}
+
 #[test]
 fn the_table_is_in_ram_once_on_each_node() {
     let lab = Lab::with_nodes(2);

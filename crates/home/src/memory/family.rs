@@ -18,6 +18,7 @@ use roam_protocol::ranges;
 use tokio::sync::Mutex;
 
 use super::snapshot::{Departing, Snapshot};
+use super::template_copy::{InheritedPages, TemplateCopy};
 use crate::job::Job;
 use crate::record::Record;
 
@@ -26,6 +27,8 @@ const WORTHWHILE_BYTES: u64 = 1 << 20;
 /// The snapshot is made anew when the family has this part of its size in common besides.
 const STALE_DIVISOR: u64 = 8;
 const LINGER: Duration = Duration::from_secs(30);
+/// A smaller process comes home whole.
+const COPIED_FROM_BYTES: u64 = 16 << 20;
 /// A parent of this size is put into huge pages, for at most so long.
 const GATHERED_FROM_BYTES: u64 = 16 << 20;
 const GATHERING_PATIENCE: Duration = Duration::from_secs(4);
@@ -38,6 +41,7 @@ pub struct Member {
     family: Arc<Family>,
     /// How many forks there had been, with its own.
     birth: u32,
+    has_been_frozen: bool,
 }
 
 #[derive(Default)]
@@ -47,6 +51,7 @@ struct Family {
     gathered_bytes: Locked<u64>,
     /// Locked while a snapshot is being made, so that siblings who leave together wait for the same.
     snapshots: Mutex<Snapshots>,
+    copy: TemplateCopy,
 }
 
 #[derive(Default)]
@@ -76,7 +81,29 @@ impl Snapshots {
 impl Member {
     pub fn fork(&self) -> Self {
         self.family.forks.update(|forks| forks.saturating_add(1));
-        Self { family: self.family.clone(), birth: self.family.forks.get() }
+        Self { family: self.family.clone(), birth: self.family.forks.get(), has_been_frozen: false }
+    }
+
+    /// To be called at each freeze. Says whether it could come home without the pages that its host has in a snapshot. Only its
+    /// first move does so, which is from where it was born, and so a failure is not repeated.
+    pub fn may_inherit_at_home(&mut self, job: &Job, resident_bytes: u64) -> bool {
+        let has_no_snapshot_here = || self.family.snapshots.try_lock().is_ok_and(|it| it.inherited.is_none());
+        // The copy may be twice as large as the process.
+        let has_room = || job.balancer.consult(|policy, _| policy.spare_home_bytes() / 4 > resident_bytes);
+        !std::mem::replace(&mut self.has_been_frozen, true)
+            && self.birth > 0
+            && resident_bytes >= COPIED_FROM_BYTES
+            && has_no_snapshot_here()
+            && !job.balancer.is_directed
+            && has_room()
+    }
+
+    /// What a host has left out of this image.
+    pub fn inherited_pages(&self, image: &Image, resident_bytes: u64) -> anyhow::Result<Option<InheritedPages>> {
+        let Some(Inheritance { template, ranges }) = image.inheritance.clone() else { return Ok(None) };
+        anyhow::ensure!(template.contents.len / 3 <= resident_bytes, "its family's memory is too large to copy");
+        let ranges = ranges::intersect(&ranges, &family::inheritable(image));
+        Ok(Some(InheritedPages { copy: self.family.copy.clone(), template, ranges }))
     }
 
     /// To be called while `parent` is stopped in a fork. One that has two children who have not exec'd will have many, and

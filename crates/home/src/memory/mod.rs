@@ -3,5 +3,6 @@
 pub mod family;
 pub mod sharing;
 mod snapshot;
+pub mod template_copy;
 
 pub use self::snapshot::Snapshot;

@@ -5,6 +5,7 @@
 
 mod calls;
 mod cpu_timers;
+mod family;
 mod in_process;
 mod library;
 mod log;
@@ -62,6 +63,7 @@ struct Body {
     vdso: Vdso,
     /// What it, or its parent, was forked from.
     template: Weak<Template>,
+    family: family::Family,
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
@@ -128,6 +130,7 @@ impl Body {
             threads,
             vdso,
             template: Weak::new(),
+            family: Default::default(),
             regions,
             watched: Vec::new(),
             accessed_at_ns: 0,

@@ -73,13 +73,13 @@ impl Process {
 
     async fn on_step(&mut self, from: Epoch, step: Step) -> NextEvent {
         let is_awaited = self.record.copies.borrow().awaited() == Some(from);
-        let (is_whole, transit) = (self.is_sent_whole(), self.transit());
+        let transit = self.transit();
         Ok(Some(match step {
             Step::Failed(reason) => bail!(reason),
             _ if !is_awaited => Event::Failed,
             Step::Frozen(mut image, bytes) => {
                 roam_image::memory::check(&image)?;
-                ensure!(!is_whole || image.inheritance.is_none(), "its host left pages out");
+                ensure!(!transit.is_whole || image.inheritance.is_none(), "its host left pages out");
                 ensure!(image.revision.is_some() == transit.rounds.have_begun(), "its host lost track of the move");
                 if !self.threads.contains_key(&self.pid) {
                     // Only a vfork child is left of it. That has no timers yet.
@@ -102,10 +102,6 @@ impl Process {
                 Event::Ready { is_fresh: transit.enclosed_at.take().is_none_or(|at| at.elapsed() <= FRESH) }
             }
         }))
-    }
-
-    fn is_sent_whole(&self) -> bool {
-        self.record.next().is_none() || self.travels_whole()
     }
 
     /// Whether it goes without its family's memory. One failure says nothing of other hosts, and a dead host fails many moves.
@@ -147,9 +143,13 @@ impl Process {
     }
 
     pub async fn freeze(&mut self) -> NextEvent {
+        let may_inherit_at_home = self.program.family.may_inherit_at_home(&self.job, self.record.resident_bytes())
+            && matches!(self.transit().cause, Cause::Order { .. });
         if let Some(body) = self.record.live() {
             self.threads.slots().for_each(|slot| slot.sequence_check.withdraw());
-            body.order(Order::Freeze { epoch: self.transit().epoch, whole: self.is_sent_whole() });
+            let whole = if self.record.next().is_some() { self.travels_whole() } else { !may_inherit_at_home };
+            self.transit().is_whole = whole;
+            body.order(Order::Freeze { epoch: self.transit().epoch, whole });
             return Ok(None);
         }
         self.transit().is_attached = true;
@@ -220,6 +220,7 @@ impl Process {
                 clock_lead(&image) < CLOCK_PATIENCE,
                 Delay("its clock is ahead of home's, which has to catch up first".into())
             );
+            self.transit().inherited = self.program.family.inherited_pages(&image, self.record.resident_bytes())?;
             self.transit().room = Some(image.clone());
             self.transit().pages = Some(self.make_room(&image).await?);
         }

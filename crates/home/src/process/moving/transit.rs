@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::files::copies::MappedCopies;
 use crate::memory::Snapshot;
+use crate::memory::template_copy::InheritedPages;
 
 /// The process has to come home.
 pub struct Recall {
@@ -70,6 +71,10 @@ pub struct Transit {
     pub precopy: Option<Precopy>,
     /// The one that the image inherits from.
     pub snapshot: Option<Arc<Snapshot>>,
+    /// Its host has been told to leave nothing out of the image.
+    pub is_whole: bool,
+    /// What it has left out on the way home, until that is being carried.
+    pub inherited: Option<InheritedPages>,
     /// It is at home, and has been given the stub.
     pub is_attached: bool,
     /// The image that the deputy has made room for.
@@ -120,6 +125,8 @@ impl Transit {
             enclosed_at: None,
             precopy: None,
             snapshot: None,
+            is_whole: true,
+            inherited: None,
             is_attached: false,
             room: None,
             halt_by: None,
@@ -166,9 +173,12 @@ impl Transit {
     /// Sends or fetches pages in the background.
     pub fn carry(&mut self, transport: PageTransport, peer: Peer, transfer: Transfer, memory: Memory, wakeup: Wakeup) {
         let (carrying, memory) = self.carrying.insert((JoinSet::new(), Arc::new(memory)));
-        let memory = memory.clone();
+        let (memory, inherited) = (memory.clone(), self.inherited.take());
         carrying.spawn_local(async move {
-            let outcome = transport.carry(peer, transfer, memory).await;
+            let mut outcome = transport.carry(peer.clone(), transfer, memory.clone()).await;
+            if let Some(inherited) = inherited.filter(|_| outcome.is_ok()) {
+                outcome = inherited.fill(memory, &transport, peer).await.and(outcome);
+            }
             wakeup.notify_one();
             outcome
         });

@@ -147,6 +147,7 @@ impl Body {
             body.has_run_on_disk = self.has_run_on_disk;
             (body.is_suspended, body.template) = (body.must_suspend(), self.template.clone());
             (body.watched, body.allocations) = (self.watched.clone(), self.allocations);
+            body.family = self.family.fork();
             body.arguments_end = self.arguments_end;
             body.release(born).await?;
             tokio::task::spawn_local(body.live());

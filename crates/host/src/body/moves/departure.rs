@@ -8,7 +8,7 @@ use anyhow::Context;
 use roam_faults::point;
 use roam_image::precopy::{self, Precopy};
 use roam_image::script::Script;
-use roam_image::{family, guard_regions, memory, process, thread};
+use roam_image::{guard_regions, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
 use roam_protocol::image::{Backing, Image, Mapping, ProcessState, ThreadImage};
@@ -53,15 +53,16 @@ impl Body {
         self.send_log(Vec::new());
         let precopy =
             self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.precopy);
-        let captured = self.capture().await.and_then(|(mut image, mut pages)| {
+        let captured = async {
+            let (mut image, mut pages) = self.capture().await?;
             match &precopy {
                 Some(precopy) => precopy.revise(&mut image, &mut pages)?,
                 None if whole || self.page_file.is_some() => {}
-                None => self.leave_out_inheritance(&mut image, &mut pages),
+                None => self.leave_out_inheritance(&mut image, &mut pages).await,
             }
-            Ok((image, pages))
-        });
-        let step = match captured {
+            anyhow::Ok((image, pages))
+        };
+        let step = match captured.await {
             Ok((image, pages)) => {
                 let (step, pages) =
                     (Step::Frozen(Box::new(image.clone()), ranges::bytes(&pages.ranges)), self.offer(pages));
@@ -73,15 +74,6 @@ impl Body {
         point("captured", self.pid).await;
         self.handle.tell(News::Step(epoch, step));
         Ok(())
-    }
-
-    fn leave_out_inheritance(&self, image: &mut Image, pages: &mut Memory) {
-        let Some(template) = self.template.upgrade() else { return };
-        let (leader, candidates) = (self.threads[&self.pid].tracee(), family::candidates(image, pages));
-        // If the template has died, all the pages travel.
-        if let Ok(inheritance) = family::inheritance(leader, &candidates, template.tracee(), &template.description) {
-            family::bequeath(image, pages, inheritance);
-        }
     }
 
     fn offer(&self, pages: Memory) -> Arc<Memory> {
