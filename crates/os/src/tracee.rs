@@ -79,7 +79,9 @@ struct Shared {
     stopped: Locked<bool>,
     job_stopped: Locked<bool>,
     dumping_core: Locked<bool>,
-    /// It has been interrupted since it was last resumed.
+    /// Its latest stop is `Syscall`. An interrupt that has crossed the entry to a call still wakes that after its `Seccomp` stop.
+    is_at_call: Locked<bool>,
+    /// It has been interrupted since it was last resumed from any other stop.
     interrupted: Locked<bool>,
     /// It has been interrupted since its last stop began.
     is_trap_asked: Locked<bool>,
@@ -118,6 +120,7 @@ impl Tracee {
         self.0.dumping_core.set(false);
         self.0.shielded.set(false);
         self.0.stopped.set(true);
+        self.0.is_at_call.set(status == Status::Syscall);
         self.0.asked_trap.update(|asked| asked.filter(|_| status == Status::Trap));
         match status {
             Status::Trap => self.0.job_stopped.set(false),
@@ -561,7 +564,7 @@ impl Tracee {
         unsafe { self.request(request, 0, number as usize) }?;
         if is_resuming {
             self.0.stopped.set(false);
-            self.0.interrupted.set(false);
+            self.0.interrupted.set(self.may_be_interrupted() && self.0.is_at_call.get());
         }
         Ok(())
     }
