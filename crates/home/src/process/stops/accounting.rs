@@ -41,14 +41,16 @@ pub fn ask_at_home(script: &mut Script) -> impl Fn(&Results) -> [Usage; 2] + use
         [(libc::RUSAGE_THREAD, libc::CLOCK_THREAD_CPUTIME_ID), (libc::RUSAGE_SELF, libc::CLOCK_PROCESS_CPUTIME_ID)];
     let rooms = asked.map(|(who, clock)| {
         let (rusage, time) = (script.room(18), script.room(2));
-        script.call(libc::SYS_getrusage, &[who as u64, rusage]);
         script.call(libc::SYS_clock_gettime, &[clock as u64, time]);
+        script.call(libc::SYS_getrusage, &[who as u64, rusage]);
         (rusage, time)
     });
     move |results| {
         rooms.map(|(rusage, time)| {
             let [seconds, ns] = results.words(time);
-            Usage::from_rusage(&results.words(rusage), seconds * NS_PER_S + ns)
+            let usage = Usage::from_rusage(&results.words(rusage), seconds * NS_PER_S + ns);
+            // Milliseconds can pass between the two calls, and a body's parts would then never add up to its clock.
+            Usage { cpu_ns: usage.cpu_ns.max(usage.user_ns + usage.system_ns), ..usage }
         })
     }
 }
