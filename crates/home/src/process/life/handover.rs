@@ -32,7 +32,9 @@ impl Process {
                     }
                 },
                 status => {
-                    self.threads.interrupt(|thread| status.is_none() && !matches!(thread.state, State::Newborn));
+                    // One that has been put back into a call may be about to be shielded.
+                    let is_due = !matches!(thread.state, State::Newborn) && thread.resumed.is_none();
+                    self.threads.interrupt(|_| status.is_none() && is_due);
                     return None;
                 }
             }
