@@ -19,6 +19,7 @@ Sending differences between started heaps needs ASLR off, and a shared zygote wo
 | The name leads elsewhere by now | The keeper holds the file, opens it anew, and passes it through a pair of sockets. |
 | Its mode is 0 by now | That reopening is then made with `CAP_DAC_READ_SEARCH`, and only of a file that the keeper has open for reading. |
 | The table has no room for the sockets | The first plan was to lift the limit. But root lacks `CAP_SYS_RESOURCE` in many containers, the test machine among them. So home says with each real `open` whether 114 descriptors are free, and only then does the runner learn from it. |
+| Another process lowers the limit meanwhile | If it is of the job, the guest comes home first. Otherwise the soft limit is lifted for a moment. A hard limit that leaves no room still loses the process. |
 | A security module, or strict accounting of memory, refuses | No open is deferred there. |
 
 ### What could a program notice?
@@ -36,7 +37,24 @@ The plan was to delete the guesses about heavy starts. They stay as the fallback
 The first processes of a program start at home as before. If they show neither the first nor the last of those, newborns then leave unstarted. If one of them takes 750 trips, later ones start at home again.
 
 ## Results
-RESULTS
+`roam-bench starts`, on a quiet machine of 32 cores. The first three rows are the imports alone, on 12 hosts at once. The last two include the fork, the exec and the move.
+The gains are those of deferred calls, the view and relayed input together.
+
+| each start | trips: 6ea925e | now | ms of home: 6ea925e | now | MB: 6ea925e | now |
+|---|---|---|---|---|---|---|
+| the job's first 12 | 3,558 | 224 | 993 to 1,146 | 214 to 232 | 36 | 12 |
+| a later host's first | 3,558 | 39 | 981 to 1,147 | 76 to 84 | 29 | 0.07 |
+| later ones | 2,407 | 27 | 632 to 717 | 30 to 36 | 0.63 | 0.02 |
+| the job's first, alone | 3,838 | 2,072 | 1,126 to 1,428 | 1,075 to 1,174 | 20 | 25 |
+| later ones, whole | 2,374 | 98 | 686 to 850 | 58 to 70 | 0.67 | 0.05 |
+
+**The aim of 25 ms is missed**, and the rest has not been profiled. The deputy still makes some 590 mappings, in a dozen or more steps, since a queue leaves every 100 ms.
+One traced start made 74 calls at home: 8 of the shell's with the exec, 18 on standard streams, 7 about signals, 9 under `/sys`, 19 for opens that were not deferred, chiefly to learn a number, and 13 others.
+
+Fourteen siblings on one host at first took 190 trips each, since they ran in step and each mapped every library at home. One of them now does that while the others wait, and each takes 101 (one run each, on a busy machine).
+
+**Whole jobs have not been timed with the new placement.** A start on a host takes more CPU time there than a native one, and the job's first takes seconds. So a small job may well be slower than with starts at home.
+`roam-bench imports` and `mpi` are the ones to run.
 
 ## What went wrong
 - **Later starts took some 175 trips at first.** Over a hundred were for `/etc/ld.so.cache`, which the loader opens and maps anew for each `dlopen` that needs it, and for libraries behind `/etc/alternatives`. A lab's `/etc` was an overlay, on which no path is leased.

@@ -57,7 +57,8 @@ programs! {
     memory: bad_pointers, changing_files ["has changed"], guard_regions ["only a part", "guard regions"], libraries, memory_advice,
         partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
         protections, remapping, sparse_memory, stack_growth;
-    files: appends, changing_answers, deferred_calls ["has changed"], descriptors, directories, file_io, file_locks ["has changed"], hot_calls,
+    files: appends, changing_answers, deferred_calls ["has changed", "limited its descriptors"], descriptors,
+        directories, file_io, file_locks ["has changed"], hot_calls,
         large_transfers ["pread64"], pipes, positions, readiness, steady_writes ["clone"], whole_transfers,
         terminal;
     signals: alternate_stack, changed_actions, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"],

@@ -168,6 +168,23 @@ static void rewrite(void) {
     EQ(write(OK(open("changing", O_WRONLY)), bytes, LENGTH), LENGTH);
 }
 
+// Another process takes all room away, between an open and the next call.
+static void a_lowered_limit(void) {
+    int ends[2];
+    handle(SIGUSR1, count_signal, SA_RESTART);
+    OK(pipe(ends));
+    struct rlimit limit = {ends[1] + 2, ends[1] + 2};
+    pid_t limiter = IN_CHILD(expect(ends[0], "x"); sleep_for(20 * MS);
+                             OK(prlimit(getppid(), RLIMIT_NOFILE, &limit, NULL)); OK(kill(getppid(), SIGUSR1)));
+    warm("one");
+    put(ends[1], "x");
+    int fd = OK(open("one", O_RDONLY));
+    while (!handled) continue;
+    FAILS(open("one", O_RDONLY), EMFILE);
+    CHECK(names(getpid(), fd, "/one"));
+    reap(limiter);
+}
+
 // The change comes while this process computes, and a signal tells of it. On busy cores it may come before the open.
 static void meet(void (*change)(void)) {
     int ends[2];
@@ -199,7 +216,7 @@ int main(void) {
     make_warm_file("one");
     make_warm_file("two");
     void (*parts[])(void) = {numbers_flags_and_positions, a_listing_goes_on_at_home, a_child_shares_them, a_full_table,
-                             any_close_gives_up_a_record_lock, threads, actions};
+                             any_close_gives_up_a_record_lock, threads, actions, a_lowered_limit};
     for (int i = 0; i < COUNT(parts); i++) reap(IN_CHILD(warm("one"); parts[i]()));
     void (*changes[])(void) = {replace, forbid, rewrite};
     for (int i = 0; i < COUNT(changes); i++) reap(IN_CHILD(meet(changes[i])));

@@ -16,6 +16,7 @@ use rustix::fs::{AtFlags, FileType, statat};
 use crate::calls::arrears::{Owed, list_actions};
 use crate::process::Process;
 use crate::process::thread::Thread;
+use crate::trace::views;
 
 /// For the files of one queue, the sockets that bring them, and the descriptors that a runner can hand out before it asks again.
 const SPARE_DESCRIPTORS: u64 = MOST_OPENS as u64 + 2 + 64;
@@ -47,6 +48,17 @@ impl Process {
             .is_some_and(|most| count_descriptors(task).is_ok_and(|open| open + SPARE_DESCRIPTORS <= most))
         {
             self.order(Order::Deferral(Deferral::Room));
+        }
+    }
+
+    /// The thread is about to set another process's limit. That one comes home first, if it might be left no room to catch up.
+    pub async fn before_limiting_descriptors(&mut self, tid: Pid, target: Pid, new_limit: u64) {
+        let limit = self.threads.get(&tid).and_then(|thread| thread.tracee.read_words(new_limit).ok());
+        let Some(([soft], pid)) = limit.zip(views::process_of(target)) else { return };
+        let is_tight =
+            || Task::of(pid.0).and_then(|it| count_descriptors(&it)).is_ok_and(|open| open + SPARE_DESCRIPTORS > soft);
+        if self.job.record(pid).is_some_and(|subject| subject.is_away()) && is_tight() {
+            self.force_home(pid, "another process has limited its descriptors to about what it has").await;
         }
     }
 
@@ -102,7 +114,7 @@ impl Process {
     async fn make_owed(&mut self, thread: &Tracee, owed: &Owed) -> anyhow::Result<()> {
         match owed.pass_files(self.pid, thread).await {
             Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
-                // Somebody else has lowered its limit.
+                // Somebody outside the job has lowered its limit.
                 let limit = descriptor_limit(thread.live_tid()?)?;
                 set_descriptor_limit(thread, Limit { soft: limit.hard, ..limit }).await?;
                 owed.make(thread, owed.pass_files(self.pid, thread).await?).await?;

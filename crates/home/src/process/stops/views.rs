@@ -233,6 +233,7 @@ impl Process {
         let size = match resource as u32 {
             libc::RLIMIT_AS => "VmSize",
             libc::RLIMIT_DATA => "VmData",
+            libc::RLIMIT_NOFILE => return self.before_limiting_descriptors(tid, Pid(target as i32), new_limit).await,
             _ => return,
         };
         let limit = self.threads.get(&tid).and_then(|thread| thread.tracee.read_words(new_limit).ok());
