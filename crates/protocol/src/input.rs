@@ -61,8 +61,6 @@ pub enum Question {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LoanRequest {
     pub descriptor: i32,
-    /// Drawn at random for each `open`.
-    pub opening: u64,
     pub is_unshared: bool,
 }
 

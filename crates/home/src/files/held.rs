@@ -96,7 +96,7 @@ impl Held {
     /// Whether it still has the bytes that were copied, as far as home's kernel knows. Asks no server.
     pub(super) fn is_intact(&self, has_lost_writer: bool) -> bool {
         let has_strangers = |own: bool| has_lost_writer || self.writers() > own.into();
-        if self.watch.is_guarded.get() && (self.file.server.is_local() || has_strangers(false)) {
+        if self.watch.is_guarded.get() {
             return !has_strangers(false);
         }
         // The first store through a mapping that has gone again has changed the file's times, where any does.

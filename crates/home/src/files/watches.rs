@@ -9,7 +9,6 @@ use super::mapped::{Identity, Mapped, SETTLED_S, Version};
 use roam_os::locked::Locked;
 use std::collections::HashMap;
 use std::io;
-use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -17,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use parking_lot::ReentrantMutex;
-use roam_os::writers::{self, may_have_writers};
+use roam_os::writers::may_have_writers;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
 /// How soon a process that makes no calls is told of a change that raises no event.
@@ -82,22 +81,12 @@ impl Watches {
 
     /// Counts any writer as a change, as a shared mapping needs. That takes a watch, and a file that has no writer now.
     pub async fn guard(&self, file: &Mapped) -> Option<Arc<Held>> {
-        let Some(version) = file.local_version() else { return self.guard_on_server(file).await };
+        let version = file.local_version()?;
         let opening = file.with_open(|opened| Ok(!may_have_writers(&opened)));
         file.server.unless_stalled(0, opening).await.ok()?.then_some(())?;
         let watch = self.add(file, version, WatchFlags::OPEN).await.ok()?;
         // One may have come just before the watch, or while nobody held the file.
         (!may_have_writers(&file.place)).then(|| watch.is_guarded.set(true))?;
-        Some(watch.hold(file))
-    }
-
-    /// What other clients write reaches a shared mapping at home just when it reaches a private one, and is noticed in the same way.
-    async fn guard_on_server(&self, file: &Mapped) -> Option<Arc<Held>> {
-        let version = file.version().await.ok().filter(Version::is_settled)?;
-        let asking = file.with_open(|opened| Ok(writers::is_mapped_from_clients_cache(opened.as_fd())));
-        file.server.unless_stalled(0, asking).await.ok()?.then_some(())?;
-        let watch = self.add(file, version, WatchFlags::OPEN | WatchFlags::ACCESS).await.ok()?;
-        (writers::count(file.place.as_fd()).ok()? <= 0).then(|| watch.is_guarded.set(true))?;
         Some(watch.hold(file))
     }
 

@@ -29,14 +29,6 @@ pub fn is_changed_only_here(file: impl AsFd) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|system| is_local(system.f_type))
 }
 
-/// Whether it is a server's file, whose mappings change only when this kernel drops its pages. The server may be asked.
-pub fn is_mapped_from_clients_cache(file: impl AsFd) -> bool {
-    rustix::fs::fstatfs(&file).is_ok_and(|system| match system.f_type {
-        libc::FUSE_SUPER_MAGIC => inspect::fuse_keeps_cache(file.as_fd()).is_ok(),
-        kind => kind == libc::NFS_SUPER_MAGIC,
-    })
-}
-
 /// Whether a write through a mapping may leave the file's times as they are, whatever was done before.
 pub fn hides_mapped_writes(file: impl AsFd) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)

@@ -1,6 +1,6 @@
 //! Loans: short cache leases on one process's open file, where events alone cannot tell of every change.
 //!
-//! That is so on a server, on an overlay, and for a file that the process has open for writing too. Before each batch leaves for
+//! That is so on an overlay, and for a file that the process has open for writing too. Before each batch leaves for
 //! a host, the keeper looks at what its own kernel knows of the files on loan there. So the host is no further behind than home.
 
 mod opening;
@@ -18,7 +18,7 @@ use roam_protocol::input::{Contents, LoanRequest};
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 use tokio::time::Instant;
 
-use self::opening::{Likeness, Opening, System, Terms};
+use self::opening::{Opening, TERM, Terms};
 use super::CacheClient;
 use crate::files::inotify::{Client, Inotify, PAUSE};
 use crate::files::mapped::Version;
@@ -42,8 +42,7 @@ pub struct Loans {
 struct State {
     /// By the address of the client, which each loan holds.
     by_host: HashMap<usize, Vec<Loan>>,
-    /// By a version, and by a number for those loans of it that are of the same bytes.
-    contents: HashMap<(Version, u64), Contents>,
+    contents: HashMap<Version, Contents>,
     /// For each host.
     openings: HashMap<(usize, Contents), (Version, Openings)>,
     last_number: u64,
@@ -92,9 +91,9 @@ impl Loans {
         let (running, began, examined) = (self.begin(host, &opening).await?, Instant::now(), opening.clone());
         let examining = opening.server.run(move || Ok(examined.examine()));
         let terms = opening.server.unless_stalled(0, examining).await??;
-        let (mut state, end) = (self.state.lock(), began + terms.term);
+        let (mut state, end) = (self.state.lock(), began + TERM);
         self.read_events(&mut state);
-        let lease = state.note_opening(running.host, opening, &terms, request.opening).loan(running.number);
+        let lease = state.note_opening(running.host, opening, &terms).loan(running.number);
         let mut loans = state.by_host.get_mut(&running.host).into_iter().flatten();
         loans.find(|loan| loan.number == running.number).context("it has changed")?.given =
             Some((lease, terms.version, end));
@@ -155,11 +154,9 @@ impl Loans {
 
     /// From now on a change ends the loan, although it has not been given yet.
     async fn begin(self: &Arc<Self>, host: &Arc<CacheClient>, opening: &Arc<Opening>) -> anyhow::Result<Running> {
-        // An open empties FUSE's cache of the file, unless its daemon says otherwise.
-        let events = if opening.system == System::Fuse { CHANGES | WatchFlags::OPEN } else { CHANGES };
         let _adding = self.state.lock().adding.clone();
         let place = Arc::new(opening.place()?);
-        let adding = self.inotify.add(Client::Loans, (&place, &opening.server), events);
+        let adding = self.inotify.add(Client::Loans, (&place, &opening.server), CHANGES);
         let (watch, mut state) = (opening.server.unless_stalled(0, adding).await?, self.state.lock());
         state.watches.insert(watch);
         if !std::mem::replace(&mut state.is_listening, true) {
@@ -209,17 +206,13 @@ impl State {
         self.last_number
     }
 
-    fn note_opening(&mut self, host: usize, opening: Arc<Opening>, terms: &Terms, its_number: u64) -> Contents {
+    fn note_opening(&mut self, host: usize, opening: Arc<Opening>, terms: &Terms) -> Contents {
         if self.contents.len().max(self.openings.len()) >= MOST_CONTENTS {
             self.contents.clear();
             self.openings.clear();
         }
         let new = Contents::on_loan(self.next_number());
-        let contents = match terms.likeness {
-            Likeness::All => *self.contents.entry((terms.version, 0)).or_insert(new),
-            Likeness::OfThisOpening => *self.contents.entry((terms.version, its_number | 1)).or_insert(new),
-            Likeness::None => new,
-        };
+        let contents = if terms.is_lasting { *self.contents.entry(terms.version).or_insert(new) } else { new };
         let (_, openings) = self.openings.entry((host, contents)).or_insert((terms.version, VecDeque::new()));
         openings.retain(|other| (other.pid, other.descriptor) != (opening.pid, opening.descriptor));
         openings.push_front(opening);

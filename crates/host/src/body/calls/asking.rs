@@ -33,7 +33,6 @@ pub struct Habit {
     reads_missed: u32,
     /// Since the last request.
     reads_served: u32,
-    number: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -93,8 +92,7 @@ impl Opening {
 impl Body {
     pub(super) fn request_loan(&self, opening: &mut Opening, descriptor: i32) -> Requested {
         opening.habit.draft.iter_mut().for_each(Draft::offer);
-        let number = *opening.habit.number.get_or_insert_with(|| u64::from_le_bytes(roam_net::random_bytes()));
-        let request = LoanRequest { descriptor, opening: number, is_unshared: opening.is_unshared };
+        let request = LoanRequest { descriptor, is_unshared: opening.is_unshared };
         let (requested, inputs) = (Requested::default(), self.session.inputs.clone());
         let (answer, granted) = (inputs.supply.ask(self.handle.epoch, Question::Loan(request)), requested.clone());
         tokio::task::spawn_local(async move {
