@@ -25,6 +25,20 @@ gets a whole wrong copy from one source, and only that counts as an accusation.
 Bytes count against a process in placement only if no other host reads the file, and not for a read that is longer than all its earlier ones together.
 
 ## Results
+`roam-bench input` and `table`, in a lab on a quiet machine of 32 cores with 1 Gbit/s links, three runs each. For `input` the hosts' caches are in memory.
+
+| | `6ea925e` | with chunks |
+|---|---|---|
+| 128 MB to 16 hosts, in bare copies | 16.08, 16.06, 16.07 | 1.19, 1.25, 1.20 |
+| copies that home sent | 16.06 | 1.01 |
+| 1 GB to 100 hosts, in bare copies | not run | **3.16, 3.17, 3.00** |
+| copies that home sent | | 1.02 |
+| `table`, 96 readers of 200 MB on 24 cores: efficiency | not run; it had never ended | 0.84, 0.80, 0.84 |
+| MB that home sent | | 206, 206, 407 |
+
+**The target of two bare copies for 100 hosts is missed.** One host in the middle used 8.7 to 10.4 s of CPU time, so a hundred need some 30 s of the 32 cores that they share. Separate machines would not share them,
+but that was not tried, and each would need about a core to keep up with its link. A move costs 3.7 s a GB for both ends, so a profile of a relaying host is the next step.
+
 One run each, in a lab of four one-core nodes at 1 Gbit/s, on a busy machine.
 
 | twelve processes read 210 MB, and compute | on home's link | work away |

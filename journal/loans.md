@@ -1,5 +1,8 @@
 # Files on servers, overlays and images
 
+**Loans on NFS and FUSE were built, measured and taken out again**, and so were copies of shared mappings there. They had one inexact corner, "Dropped pages" below, and a default must be exact.
+The commit "Lend no file of a server" removes them, with the case `table-on-server`. Loans on overlays and scratch files remain. What follows describes the whole design.
+
 ## The problem
 A cache lease rested on inotify and on the count of writers. Neither knows of a server's other clients, so each read of a file on NFS or FUSE went home. So did those on overlayfs, squashfs and EROFS.
 The last two never change, and now simply count as local.
