@@ -64,3 +64,6 @@ the threads forget each semaphore whose value has changed. The gap is then the t
 **Cost.** A program that survives such a Ctrl-C takes its next semaphore up to a second late. A worker that gets the signal between the two reads of a task leaves half of it in the queue, as it does natively, but for two trips
 and not for microseconds. Eight workers with tasks of 40 ms keep the lock nearly always busy at 1 ms. Ctrl-C hung that pool in 1 of 120 rounds, and in none of 20 before the change.
 The cause of that hang was not found.
+
+**Second reading of the gap for pools**, with nothing built. It is real, and likely curable. A program of the keeper's now runs [inside the sender's `kill`](cause-unseen-senders.md). If it counted each process's SIGINTs, home could read that count before it accepts a take,
+and the sender's post cannot come before it.

@@ -76,3 +76,5 @@ A read-only mapping of a file that is open for writing still reads `smaps`.
 ## Tests
 `tests/cases/pool-trips` and `many-shared-maps` count. `tests/programs/regressions/semaphore-operations.c` has each way to wait, fail and be cancelled, under a timer, moves and `--recover`.
 `a_semaphore_and_a_counter_stay_exact_against_a_native_rival` showed that its process had stayed away by one move and over 8 trips a turn. A turn now takes 5, so it asks for over 5.
+
+**Second reading of that test.** The count only shows that the turns went home one by one, and the single move and the exact counter are still asked for. So it is as strict about answers. Its bar is now a turn's own count, so the next trip that is saved will fail it.
