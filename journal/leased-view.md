@@ -55,3 +55,7 @@ The job's very first start gets 5 MB more, probably because files of up to 256 K
 - A host tells home twice of each piece and each large library: that it wants it, and that it has it. That is some 150 messages for its first start, handled on the first tracing thread. One for each run of pieces, with the libraries that they name, would do.
 - Paths on NFS, FUSE and overlays are not leased, and a confined job's opens go home.
 - The rule for followers has been tried with a dozen hosts at most, not with 250.
+
+## An answer overtook a store
+`still-stored-from-outside` failed once. A guest polled for a name with `access`, and then read its private mapping of a file that had just been stored to. The view had answered, and only a deputy's reply looked at mapped files first.
+An entry is now given only if the asker's task has acted on every write so far. Otherwise the call goes home. By reading, an entry that another guest of the same host has fetched can still be used before its own order to pause has come.

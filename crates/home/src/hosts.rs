@@ -2,8 +2,8 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -15,14 +15,14 @@ use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Report, Step, ToHome, ToHost};
 use roam_protocol::local::{FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
-use roam_protocol::{Epoch, NodeId, Peer};
+use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::calls::arrears::Owed;
 use crate::fscache;
 use crate::job::Job;
-use crate::link::{BACKLOG_LIMIT, Holder, Host, Incoming, Link, RemoteBody, ReservedHost, Verdict};
+use crate::link::{BACKLOG_LIMIT, Guests, Holder, Host, Incoming, Link, RemoteBody, ReservedHost, Verdict};
 use crate::record::{Mail, Record};
 
 /// In the place of a reservation's number, for room that is part of the job's grant.
@@ -81,6 +81,20 @@ pub fn new_body(host: &Arc<Host>, record: &Record, epoch: Epoch) -> Arc<RemoteBo
     body
 }
 
+impl Guests for Weak<Job> {
+    fn post(&self, epoch: Epoch, pid: Pid, news: News) {
+        if let Some(record) = self.upgrade().and_then(|job| job.record(pid)) {
+            record.post(Mail::News(epoch, news));
+        }
+    }
+
+    fn knows_of_writes(&self, pid: Pid) -> bool {
+        let Some(job) = self.upgrade() else { return false };
+        job.files.watches.catch_up();
+        job.record(pid).is_some_and(|record| record.known_writes.get() == job.files.watches.writes())
+    }
+}
+
 struct Listener {
     job: Arc<Job>,
     host: Arc<Host>,
@@ -93,12 +107,7 @@ struct Listener {
 impl Listener {
     fn start(job: &Arc<Job>, peer: Peer) -> std::io::Result<Arc<Host>> {
         let (host, link) = job.links.open(peer, job.next_number())?;
-        let weak = Arc::downgrade(job);
-        let _ = host.post.set(Box::new(move |epoch, pid, news| {
-            if let Some(record) = weak.upgrade().and_then(|job| job.record(pid)) {
-                record.post(Mail::News(epoch, news));
-            }
-        }));
+        let _ = host.guests.set(Box::new(Arc::downgrade(job)));
         if job.spec.recovery.is_some() {
             host.holder.link(&host.outbox);
         }

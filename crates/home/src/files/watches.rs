@@ -34,6 +34,7 @@ pub struct Watches {
     /// Files that have changed, and of which a body may still have a copy.
     stale: Locked<Vec<Weak<Held>>>,
     changes: Arc<Changes>,
+    writes: AtomicU64,
     has_changed: Notify,
 }
 
@@ -57,7 +58,7 @@ impl Watches {
     pub fn new(inotify: Arc<Inotify>) -> Self {
         let changes = Arc::new(Changes { inotify, count: 0.into(), events: 0.into() });
         let (looking, watched, polled, suspects, stale) = Default::default();
-        Self { looking, watched, polled, suspects, stale, changes, has_changed: Notify::new() }
+        Self { looking, watched, polled, suspects, stale, changes, writes: 0.into(), has_changed: Notify::new() }
     }
 
     /// Tells of every write from now on. `version` is the file's latest.
@@ -183,6 +184,7 @@ impl Watches {
             stale.extend(changed.iter().filter_map(Weak::upgrade).map(|watch| watch.held.borrow().clone()));
             stale.retain(|held| held.strong_count() > 0);
             self.changes.count.fetch_add(1, SeqCst);
+            self.writes.fetch_add(1, SeqCst);
             self.has_changed.notify_one();
         }
     }
@@ -191,6 +193,11 @@ impl Watches {
     pub fn note_lengths(&self) {
         self.catch_up();
         self.stale.borrow().iter().filter_map(Weak::upgrade).for_each(|held| held.note_length());
+    }
+
+    /// Rises whenever a file has been marked as changed.
+    pub fn writes(&self) -> u64 {
+        self.writes.load(SeqCst)
     }
 
     pub fn changes(&self) -> &Arc<Changes> {

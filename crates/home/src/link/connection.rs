@@ -164,10 +164,10 @@ impl Connection {
     }
 
     fn pass_on(&self, incoming: Incoming) {
-        if let Some(post) = self.host.post.get().filter(|_| self.host.unheard.load(SeqCst) == 0)
+        if let Some(guests) = self.host.guests.get().filter(|_| self.host.unheard.load(SeqCst) == 0)
             && let Incoming::Message(ToHome::News(epoch, news)) = incoming
         {
-            return self.host.direct.pid_of(epoch).map_or((), |pid| post(epoch, pid, news));
+            return self.host.direct.pid_of(epoch).map_or((), |pid| guests.post(epoch, pid, news));
         }
         self.host.unheard.fetch_add(1, SeqCst);
         if let Incoming::Message(ToHome::News(epoch, _) | ToHome::FromCache(epoch, _)) = &incoming {
@@ -197,7 +197,11 @@ impl Recipient for Connection {
                 asked_ns.inspect(|_| note_lease(&self.host));
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }
-            ToHome::Ask(epoch, ask) => self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask),
+            ToHome::Ask(epoch, ask) => {
+                let host = self.host.clone();
+                let knows_of_writes = move |pid| host.guests.get().is_some_and(|guests| guests.knows_of_writes(pid));
+                self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask, knows_of_writes)
+            }
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
             ToHome::News(epoch, News::Call(mut call)) => {
                 call.room = self.room.lock().take().map(|(room, _)| Occupancy(Box::new(room)).into());

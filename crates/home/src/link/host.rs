@@ -26,8 +26,7 @@ use crate::fscache::CacheClient;
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Host {
-    /// Puts a body's news into its process's inbox. The link thread does that itself while no earlier message is `unheard`.
-    pub post: OnceLock<Post>,
+    pub guests: OnceLock<Box<dyn Guests>>,
     /// What the link thread has passed on, and has yet to be acted on.
     pub unheard: AtomicUsize,
     pub peer: Peer,
@@ -66,7 +65,14 @@ enum State {
     Lost(String),
 }
 
-type Post = Box<dyn Fn(Epoch, Pid, News) + Send + Sync>;
+/// What other threads than their own need of the job's processes.
+pub trait Guests: Send + Sync {
+    /// Puts a body's news into its process's inbox. The link thread does that itself while no earlier message is `unheard`.
+    fn post(&self, epoch: Epoch, pid: Pid, news: News);
+
+    /// Whether its task has acted on every write to a mapped file that has been made by now.
+    fn knows_of_writes(&self, pid: Pid) -> bool;
+}
 
 /// Room on a host that is linked and ready.
 pub struct ReservedHost {
@@ -98,7 +104,7 @@ impl Host {
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
         let (is_weaker, is_behind, stopped_by_ns, lookers, silence, users) = Default::default();
         Self {
-            post: OnceLock::new(),
+            guests: OnceLock::new(),
             unheard: AtomicUsize::new(0),
             peer,
             outbox,

@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 
 pub use self::connection::{BACKLOG_LIMIT, Incoming};
 pub use self::holder::{Holder, Verdict};
-pub use self::host::{Host, RemoteBody, ReservedHost};
+pub use self::host::{Guests, Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
 use self::pass::Passes;
 pub use self::shared::Shared;

@@ -53,6 +53,8 @@ pub struct Record {
     /// Its hold is lifted for a moment, which is not worth showing.
     pub has_turn: Locked<bool>,
     pub facts: Locked<Facts>,
+    /// `Watches::writes` from before its task last looked for stale copies.
+    pub known_writes: Locked<u64>,
     /// By bodies that are over, and by writer threads.
     pub used_away: Locked<Usage>,
     /// The most memory that its bodies have reported since its latest image.
@@ -192,6 +194,7 @@ impl Record {
             wakeup,
             inbox,
             arrears: Locked::default(),
+            known_writes: Locked::default(),
             copies,
             hold,
             has_turn,

@@ -37,15 +37,23 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
 /// With a piece, a host gets so many further entries for each of its run, if they are in pieces already.
 const AHEAD_FOR_EACH: usize = 8;
 const LONGEST_RUN: u32 = 128;
+const UNSEEN_WRITE: &str = "a file that it maps may have changed";
 const MOST_KINDS_OF_RIGHTS: usize = 256;
 
 impl CacheServer {
-    /// For a link thread. `pid` is that of the body whose thread asks.
-    pub fn ask(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, ask: Ask) {
+    /// For a link thread. `pid` is that of the body whose thread asks. An answer could tell it of a write to a file that it maps,
+    /// so it gets none unless `knows_of_writes` holds once that has been found.
+    pub fn ask(
+        self: &Arc<Self>,
+        host: &Arc<CacheClient>,
+        pid: Option<Pid>,
+        ask: Ask,
+        knows_of_writes: impl Fn(Pid) -> bool + Send + 'static,
+    ) {
         let (server, host, counted) = (self.clone(), host.clone(), host.asks.clone());
         let Some(thread) = self.thread() else { return host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused)) };
         thread.spawn(async move {
-            if let Err(error) = server.reply(&host, pid, &ask).await {
+            if let Err(error) = server.reply(&host, pid, &ask, knows_of_writes).await {
                 tracing::trace!(?ask.query, "not in the view: {error:#}");
                 host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused));
             }
@@ -92,7 +100,13 @@ impl CacheServer {
         self.state.lock().entries.blob(id)
     }
 
-    async fn reply(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, ask: &Ask) -> anyhow::Result<()> {
+    async fn reply(
+        self: &Arc<Self>,
+        host: &Arc<CacheClient>,
+        pid: Option<Pid>,
+        ask: &Ask,
+        knows_of_writes: impl Fn(Pid) -> bool,
+    ) -> anyhow::Result<()> {
         let (pid, send) = (pid.context("no such body")?, |reply| host.outbox.send(ToHost::Viewed(ask.number, reply)));
         let Some(query) = &ask.query else {
             return self.context_of(host, pid, ask.tid).map(|context| send(Reply::Context(context)));
@@ -102,6 +116,7 @@ impl CacheServer {
         if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
             && let Some(piece) = self.piece_for(slot, ask.run).await
         {
+            ensure!(knows_of_writes(pid), UNSEEN_WRITE);
             let give = |entries: &mut Entries, leases: &mut CacheLeases| {
                 let ahead = entries.pieces_after(
                     &piece,
@@ -127,6 +142,7 @@ impl CacheServer {
         } else {
             slot.entry
         };
+        ensure!(knows_of_writes(pid), UNSEEN_WRITE);
         let give = |_: &mut Entries, leases: &mut CacheLeases| {
             leases.stand(&entry.leases).then(|| {
                 leases.give(&entry.leases, host);

@@ -98,11 +98,13 @@ impl Process {
     }
 
     pub fn recall_if_copies_are_stale(&mut self) {
+        let writes = self.job.files.watches.writes();
         let deputy = self.role.deputy().filter(|_| self.record.is_away());
         if deputy.is_some_and(|deputy| !ranges::subtract(&deputy.copies.stale(), self.covered()).is_empty()) {
             self.order(Order::Pause);
             self.recovery.rule_out("a file that it maps has changed");
             self.recall.get_or_insert_with(|| Recall { reason: STALE.to_owned(), native_call: None });
         }
+        self.record.known_writes.set(writes);
     }
 }
