@@ -439,3 +439,13 @@ In 3000 the three signals waited out a stall that was not of one node. Between 4
 A daemon that was killed then took 1.3 s to be started again, against 0.08 s for the run's other three. Programs outside roam that start no process or thread ran on, and leases were renewed.
 Separate keepers of separate homes share only the kernel and the disk, and other labs were running out of memory on the same kernel seconds later. So the likely cause is a lock of the kernel's that forks and new threads need.
 That is an inference: the record does not show which lock, or who held it. At be4c130 all 422 signals that were judged were handled in time.
+
+## With several tracing threads, the leased view and deferred calls
+The habit `browses` is new. Only two runs of a round's 16 were made, on four cores while the tests had the rest, and **before the last fixes**. `commands` was not run. So this is no full check.
+
+| seed | faults | processes | moves seen | cores busy | broken |
+|---|---|---|---|---|---|
+| 9100 mixed | 21 | 146 | 78 | 74% | nothing |
+| 9101 calm `--recover` | 0 | 34 | 7 | 97% | nothing, but nothing was recovered either |
+
+A narrowed run of `browses` alone, without faults and before calls were deferred, held F1 and F3 in 3,062 steps. No planted bug has yet shown that the habit can fail.
