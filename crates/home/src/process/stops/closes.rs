@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::process::Process;
 use crate::process::moving::Recall;
+use crate::process::thread::Thread;
 use crate::trace::kept_file::KeptFile;
 use crate::trace::servers;
 use crate::trace::transfer::Transfer;
@@ -32,6 +33,7 @@ impl Process {
         // One that is on its way to a stop does not show its call.
         let tracees = self.threads.values().map(|thread| thread.tracee.clone());
         self.await_stops(tracees.filter(Tracee::may_be_interrupted).collect()).await;
+        self.await_resumed_calls(tid).await;
         let (group, may_keep) = (self.threads[&tid].group, self.filters.allow_keepers_calls());
         let (mut woken, mut may_close) = (Vec::new(), true);
         let rivals = self.threads.values_mut().filter(|thread| thread.group == group && thread.tracee.tid() != tid.0);
@@ -60,6 +62,18 @@ impl Process {
         // One that has just been put back into its call may have yet to look the number up.
         self.await_stops(woken).await;
         may_close
+    }
+
+    /// Another thread that has just been put back into its call may have yet to get a core, and so to look its descriptor up.
+    async fn await_resumed_calls(&self, closer: Pid) {
+        let deadline = Instant::now() + PATIENCE;
+        let is_on_its_way = |(tid, thread): (&Pid, &Thread)| {
+            let is_resumed = *tid != closer && thread.slot.is_none() && thread.resumed.is_some();
+            is_resumed && !thread.tracee.is_stopped() && servers::blocked_call_with_arguments(&thread.tracee).is_none()
+        };
+        while self.threads.iter().any(is_on_its_way) && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     async fn await_stops(&self, threads: Vec<Tracee>) {
