@@ -81,3 +81,12 @@ Under it `matrix::crash::home` failed once, when two of those labs shared five c
 
 **The cause showed once link threads posted news themselves:** seven long tests hung in a pre-copy. A turn first looks for the move's steps, and then takes any other mail. A step that came between the two was taken as other mail, and dropped.
 With one thread nothing could come there. Steps and deaths now wait in the inbox while a move is under way (`waits_for_move`). The first failure fits that, and should have been followed up rather than run again.
+
+Other failures of the first whole runs, which had many further changes in them:
+
+| test | what was done |
+|---|---|
+| `unfinished_messages`, once | The handover's interrupt could cut a resumed call that was about to be shielded. By reading. |
+| `hot_calls`, once | `getrusage` was 1.7 ms behind the CPU clock. By reading, time had passed between the two calls of a capture, which now agree. |
+| `closed-in-accept`, 2 of 6 | A close overtook a call that had just been put back. With a wait until that showed its call, 1 of 84 failed. It now waits until the thread sleeps. |
+| `crash-floods-link`, 1 of 7 | One host worked for 54% of the time. **The cause is not known, and nothing was changed.** |

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use roam_abi::filter;
+use roam_os::procfs::Stat;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use tokio::time::Instant;
@@ -69,7 +70,9 @@ impl Process {
         let deadline = Instant::now() + PATIENCE;
         let is_on_its_way = |(tid, thread): (&Pid, &Thread)| {
             let is_resumed = *tid != closer && thread.slot.is_none() && thread.resumed.is_some();
-            is_resumed && !thread.tracee.is_stopped() && servers::blocked_call_with_arguments(&thread.tracee).is_none()
+            is_resumed
+                && !thread.tracee.is_stopped()
+                && Stat::of_thread(tid.0).is_ok_and(|stat| matches!(stat.state, 'R' | 't'))
         };
         while self.threads.iter().any(is_on_its_way) && Instant::now() < deadline {
             tokio::time::sleep(Duration::from_millis(1)).await;
