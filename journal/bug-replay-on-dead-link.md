@@ -1,5 +1,7 @@
 # A process was counted as lost on a host that it had never been on
 
+A link that is dead without home knowing it: [cause-replay-never-begun.md](cause-replay-never-begun.md).
+
 ## How it showed
 In [a storm](outside-check.md), n0's runners were killed, and some seconds later a process lost n3. Its replay was given to n0, and never began. A second later `roam events` said
 that the link to n0 had broken, with no fault there at that time. Five processes of the job met this at once. It counts as one of the three losses that end a process.

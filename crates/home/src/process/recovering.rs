@@ -73,6 +73,8 @@ struct Attempt {
     /// Or the room that has been found for it already.
     found: Option<ReservedHost>,
     stage: Stage,
+    /// The host of the latest replay has asked for the log. Until then nothing of the process has run there.
+    has_begun: bool,
     /// Looks for a host: for the next replay, or for one that is at home.
     seeking: JoinSet<()>,
 }
@@ -189,11 +191,13 @@ impl Process {
 
     /// The live body is gone, or out of reach for good.
     pub fn on_loss(&mut self, reason: String) {
-        match self.recovery.attempt.as_ref().map(|attempt| &attempt.stage) {
+        match self.recovery.attempt.as_ref().map(|attempt| (&attempt.stage, attempt.has_begun)) {
             // The end of a link may follow that of its body, and is no further loss.
-            Some(Stage::Searching) => return,
-            Some(Stage::Ending) => return self.look_for_host(),
-            Some(Stage::Replaying(_)) | None => {}
+            Some((Stage::Searching, _)) => return,
+            Some((Stage::Ending, _)) => return self.look_for_host(),
+            // Its link may have been dead before the replay was sent.
+            Some((Stage::Replaying(_), false)) => return self.try_elsewhere(reason),
+            Some((Stage::Replaying(_), true)) | None => {}
         }
         let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else {
             return self.lose(reason);
@@ -212,8 +216,9 @@ impl Process {
         }
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
         let (search, manner, seeking) = (Search::after_loss_of(lost.clone()), Manner::FIRST, JoinSet::new());
+        let (wanted, found, stage, has_begun) = (None, None, Stage::Ending, false);
         self.recovery.attempt =
-            Some(Attempt { lost, search, manner, logged_ns, wanted: None, found: None, stage: Stage::Ending, seeking });
+            Some(Attempt { lost, search, manner, logged_ns, wanted, found, stage, has_begun, seeking });
         self.look_for_host();
     }
 
@@ -296,7 +301,7 @@ impl Process {
     fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
         let old = self.record.live().context("no body")?;
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
-        attempt.stage = Stage::Replaying(start.log.read()?.into());
+        (attempt.stage, attempt.has_begun) = (Stage::Replaying(start.log.read()?.into()), false);
         // A lower pace is right only for the host that has needed it.
         if to.host.peer.node != *old.node() && attempt.manner != attempt.manner.at_full_pace() {
             attempt.manner = attempt.manner.at_full_pace();
@@ -352,7 +357,7 @@ impl Process {
                 let Stage::Replaying(mut reader) = std::mem::take(&mut attempt.stage) else { return };
                 let cache = self.job.cache.clone();
                 let read = spawn_blocking(move || (reader.next(&cache), reader)).await.expect("it does not panic");
-                attempt.stage = Stage::Replaying(read.1);
+                (attempt.stage, attempt.has_begun) = (Stage::Replaying(read.1), true);
                 match read.0 {
                     Ok(entries) => self.order(Order::Replay(entries.into())),
                     Err(why) => self.fail_recovery(&why),
