@@ -187,7 +187,8 @@ impl Job {
     /// Tells the scheduler how the process is getting on.
     pub fn sample(&self, record: &Record) {
         let sample = record.sample(self.tracer.is_job_stopped(record.pid.0));
-        self.balancer.consult(|scheduler, _| scheduler.sampled(record.pid, sample));
+        let pid = record.pid;
+        self.balancer.queue(move |scheduler, _| scheduler.sampled(pid, sample));
     }
 
     pub fn next_epoch(&self) -> Epoch {

@@ -207,7 +207,7 @@ pub enum Reply {
 }
 
 /// Where a user wants a process.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Destination {
     Home,
     Node(NodeId),

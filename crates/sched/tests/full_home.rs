@@ -109,7 +109,7 @@ fn a_process_that_fills_its_home_while_it_leaves_is_held() {
             sample.resident_bytes += if leaving == Some(pid) { 10 << 20 } else { 0 };
             (sample.at, sample.cpu, sample.faults) = (now, sample.cpu + STEP / 2, sample.resident_bytes / 4096);
         }
-        scheduler.to_sample().into_iter().for_each(|pid| scheduler.sampled(pid, samples[pid.0 as usize]));
+        scheduler.to_sample(Duration::MAX).into_iter().for_each(|pid| scheduler.sampled(pid, samples[pid.0 as usize]));
         let used_bytes: u64 = samples.iter().map(|sample| sample.resident_bytes).sum();
         assert!(used_bytes <= HOME_BYTES + (20 << 20), "it has grown to {used_bytes}");
         let vacancy =

@@ -1,8 +1,10 @@
 //! Where the job's processes should be: samples them for the scheduler, and carries out its orders.
 //!
 //! The scheduler is the truth about who is held. A process is only told that there is news, and then looks it up.
+//! A job of many processes has a thread of its own for this.
 
 pub mod evacuation;
+mod load;
 pub mod outage;
 pub mod process;
 pub mod replay;
@@ -11,20 +13,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures_util::FutureExt;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{Destination, FromKeeper};
 use roam_sched::job::{Order, Reason};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::load::Load;
 use crate::hosts;
 use crate::job::Job;
 use crate::record::{Mail, MoveOrder};
 use crate::trace::obstacles;
 
-/// The scheduler looks at every process whenever it decides. It then lets news gather for this many times as long as that took.
-const PAUSE_PER_DECISION: u32 = 8;
+/// After a review, news gathers for this many times as long as that took, but no longer than this.
+const PAUSE_PER_REVIEW: (u32, Duration) = (8, Duration::from_millis(16));
+/// A job with no more processes than this is placed by the keeper's first thread.
+const FEW_PROCESSES: usize = 32;
+/// Most commands end within this time, and so cost no sample.
+const UNSAMPLED: Duration = Duration::from_millis(20);
 
 /// For the job's first process, while the keeper still has root's capabilities.
 pub fn fit_brake(job: &Job, root: &Tracee) {
@@ -36,40 +44,103 @@ pub fn fit_brake(job: &Job, root: &Tracee) {
 }
 
 pub async fn balance(job: Arc<Job>) {
-    let (balancer, brake, mut last_tick) = (&job.balancer, &job.tracer.brake, Instant::now());
-    let allow_growth =
-        || brake.allow_half_of(balancer.consult(|scheduler, _| scheduler.home_room_bytes()).unwrap_or(u64::MAX));
-    allow_growth();
-    loop {
+    let mut rounds = Rounds { last_tick: Instant::now(), rested: None, load: Load::new() };
+    allow_growth(&job);
+    while job.processes.count() <= FEW_PROCESSES {
+        rounds.next(&job).await;
+    }
+    let (sender, receiver) = std::sync::mpsc::channel::<(Rounds, Arc<Job>)>();
+    let thread = tokio::runtime::Builder::new_current_thread().enable_time().build().and_then(|runtime| {
+        // A runtime must not be dropped within another, as it would be if there is no thread to be had.
+        let runtime = std::mem::ManuallyDrop::new(runtime);
+        let run = move || receiver.recv().map(|(rounds, job)| runtime.block_on(rounds.go_on(&job)));
+        std::thread::Builder::new().name("roam-placement".to_owned()).spawn(run)
+    });
+    match thread {
+        Ok(_) => drop(sender.send((rounds, job))),
+        Err(_) => rounds.go_on(&job).await,
+    }
+}
+
+struct Rounds {
+    last_tick: Instant,
+    /// When the pause after the last review is over.
+    rested: Option<Instant>,
+    load: Load,
+}
+
+impl Rounds {
+    async fn go_on(mut self, job: &Arc<Job>) {
+        loop {
+            self.next(job).await;
+        }
+    }
+
+    /// Waits for a tick or for news, and has the scheduler decide.
+    async fn next(&mut self, job: &Arc<Job>) {
+        let balancer = &job.balancer;
+        let (period, gap) = balancer.consult(|scheduler, _| (scheduler.tick_period(), scheduler.review_gap()));
+        let rest = async || {
+            if let Some(rested) = self.rested.filter(|rested| Instant::now() < *rested) {
+                sleep_until(rested).await
+            }
+        };
+        let tick = async {
+            rest().await;
+            let _ = timeout_at(self.last_tick + period, job.tracer.brake.engaged()).await;
+        };
+        if gap.is_zero() {
+            rest().await;
+        }
         let is_tick = tokio::select! {
             biased;
-            () = sleep_until(last_tick + balancer.consult(|scheduler, _| scheduler.tick_period())) => true,
-            () = brake.engaged() => true,
+            () = tick => true,
             () = balancer.news() => false,
         };
-        if is_tick {
-            sample(&job);
-            last_tick = Instant::now();
+        let is_resting = self.rested.is_some_and(|rested| Instant::now() < rested);
+        if is_tick || !is_resting && balancer.consult(|scheduler, now| scheduler.is_review_due(now)) {
+            self.review(job, is_tick || self.last_tick.elapsed() >= period);
+        } else {
+            balancer
+                .consult(|scheduler, now| scheduler.top_up(now))
+                .into_iter()
+                .for_each(|order| carry_out(job, order));
         }
-        let began = Instant::now();
-        let orders = balancer.decide();
-        let pause = began.elapsed().min(Duration::from_millis(2)) * PAUSE_PER_DECISION;
-        orders.into_iter().for_each(|order| carry_out(&job, order));
+    }
+
+    fn review(&mut self, job: &Arc<Job>, is_tick: bool) {
         if is_tick {
-            allow_growth();
+            sample(job, self.load.busy_time());
+            self.last_tick = Instant::now();
         }
+        let (began, orders) = (Instant::now(), job.balancer.review());
+        let pause = (began.elapsed() * PAUSE_PER_REVIEW.0).min(PAUSE_PER_REVIEW.1);
         // No timer of the runtime's is finer than this.
-        if pause >= Duration::from_millis(1) {
-            sleep(pause).await;
+        self.rested = (pause >= Duration::from_millis(1)).then(|| Instant::now() + pause);
+        orders.into_iter().for_each(|order| carry_out(job, order));
+        if is_tick {
+            allow_growth(job);
         }
     }
 }
 
-fn sample(job: &Job) {
-    let pids = job.balancer.consult(|scheduler, _| scheduler.to_sample());
-    pids.into_iter().filter_map(|pid| job.record(pid)).for_each(|record| job.sample(&record));
-    let cpu = Duration::from_nanos(roam_os::clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID));
-    job.balancer.consult(|scheduler, now| scheduler.sampled_keeper(now, cpu));
+fn allow_growth(job: &Job) {
+    job.tracer
+        .brake
+        .allow_half_of(job.balancer.consult(|scheduler, _| scheduler.home_room_bytes()).unwrap_or(u64::MAX));
+}
+
+fn sample(job: &Job, busy: Duration) {
+    let is_braked = job.tracer.brake.engaged().now_or_never().is_some();
+    let unsampled = if is_braked { Duration::ZERO } else { UNSAMPLED };
+    let (pids, begun) =
+        job.balancer.consult(|scheduler, now| (scheduler.to_sample(now.saturating_sub(unsampled)), now));
+    let take = |pid: Pid| Some((pid, job.record(pid)?.sample(job.tracer.is_job_stopped(pid.0))));
+    let samples = Vec::from_iter(pids.into_iter().filter_map(take));
+    job.balancer.consult(|scheduler, now| {
+        samples.into_iter().for_each(|(pid, sample)| scheduler.sampled_at_home(begun, pid, sample));
+        scheduler.sampled_keeper(now, busy);
+    });
     job.links.overflow.set_free_bytes(job.balancer.part_of_spare_bytes());
 }
 
@@ -81,7 +152,10 @@ fn carry_out(job: &Arc<Job>, order: Order) {
             let place = job.record(pid).and_then(|record| record.host()).unwrap_or_else(|| job.home().clone());
             job.announce(EventKind::Held, pid, Some(place), None, reason.to_string());
         }
-        Order::Move(pid, place, reason) => drop(tokio::task::spawn_local(send_off(job.clone(), pid, place, reason))),
+        Order::Move(pid, place, reason) => {
+            let (first, job) = (job.tracers.first(), job.clone());
+            first.run(move || drop(tokio::task::spawn_local(send_off(job, pid, place, reason))));
+        }
         Order::Claim(place, claim) => job.daemon.send(FromKeeper::Claim(place, claim)),
         Order::Tell(need) => job.daemon.send(FromKeeper::Need(need)),
         Order::CannotFit => job.reports.terminal.warn_of_memory(&job.processes),

@@ -6,6 +6,7 @@
 
 use roam_os::procfs::shared_bytes;
 use roam_os::task::Task;
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ pub struct Placing {
     /// Grows while attempts to be away keep coming to nothing.
     patience: Duration,
     job_stopped: bool,
+    /// When the policy was last asked, it was held or had a turn.
+    is_queuing: Cell<bool>,
     /// For `--shuffle 0`: see `signalled`.
     was_signalled: bool,
     signalled_stays: u32,
@@ -65,6 +68,7 @@ impl Placing {
             arrived,
             patience: Duration::ZERO,
             job_stopped: false,
+            is_queuing: Cell::new(false),
             was_signalled: false,
             signalled_stays: 0,
             accesses: 0,
@@ -80,17 +84,21 @@ impl Placing {
 
     pub fn began_program(&mut self) {
         let Record { pid, parent, .. } = *self.record;
-        self.job.balancer.tell_of(pid, |policy, now| {
-            let program = Task::of(pid.0).and_then(|task| task.read_link("exe")).unwrap_or_default();
-            policy.exec(now, pid, parent, &program.to_string_lossy(), self.cpu(self.record.cpu_ns_at_home()));
-        });
+        let program = Task::of(pid.0).and_then(|task| task.read_link("exe")).unwrap_or_default();
+        let cpu = self.cpu(self.record.cpu_ns_at_home());
+        self.job.balancer.tell_of(pid, |policy, now| policy.exec(now, pid, parent, &program.to_string_lossy(), cpu));
         self.fresh();
     }
 
     pub fn ended(&self, cpu_ns_at_home: u64) {
-        self.job
-            .balancer
-            .tell_of(self.record.pid, |policy, now| policy.ended(now, self.record.pid, self.cpu(cpu_ns_at_home)));
+        self.job.balancer.tell_of_end(self.record.pid, self.cpu(cpu_ns_at_home));
+    }
+
+    /// A process at home or on the move often has questions for the policy, and must not hold up its thread with one.
+    pub async fn await_review(&self, is_moving: bool) {
+        if is_moving || !self.record.is_away() {
+            self.job.balancer.end_of_long_review().await;
+        }
     }
 
     pub fn set_job_stopped(&mut self, stopped: bool) {
@@ -175,7 +183,8 @@ impl Placing {
     }
 
     pub fn has_turn(&self) -> bool {
-        self.job.balancer.consult(|policy, _| policy.has_turn(self.record.pid))
+        let is_plain_guest = self.record.is_away() && !self.is_queuing.get();
+        !is_plain_guest && self.job.balancer.consult(|policy, _| policy.has_turn(self.record.pid))
     }
 
     /// It has a signal to handle, which should not have to wait for a core.
@@ -188,9 +197,14 @@ impl Placing {
     /// Brings the record into line with whether the policy holds it.
     pub fn follow_policy(&self) {
         if !self.job.balancer.is_directed {
-            let held = self.job.balancer.consult(|policy, _| policy.is_held(self.record.pid));
-            self.record.hold.set(held.then_some(Hold::ForRoom));
-            self.record.has_turn.set(self.job.balancer.consult(|policy, _| policy.has_short_turn(self.record.pid)));
+            let pid = self.record.pid;
+            let (is_held, has_turn, is_short) = self
+                .job
+                .balancer
+                .consult(|policy, _| (policy.is_held(pid), policy.has_turn(pid), policy.has_short_turn(pid)));
+            self.record.hold.set(is_held.then_some(Hold::ForRoom));
+            self.record.has_turn.set(is_short);
+            self.is_queuing.set(is_held || has_turn);
         }
     }
 

@@ -141,6 +141,7 @@ impl Process {
                 }
                 self.job.reports.update_timeline(&self.record);
                 self.publish_states();
+                self.placing.await_review(self.transit.is_some()).await;
                 if let Err(error) = self.turn().await {
                     self.fail(&error);
                 }

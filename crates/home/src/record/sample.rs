@@ -83,8 +83,9 @@ impl Record {
             [count("syscr"), count("syscw"), count("rchar") + count("wchar")]
         });
         self.sampler.kernel_io.set(is_away.then_some((by_deputy, counts)));
-        let (unseen, mut reading) = (self.used_away.get() + self.written_directly(), self.reading.borrow_mut());
-        let calls = reading.weigh(self.pid, reads, is_away, &self.away()).saturating_add(writes);
+        let (unseen, away) = (self.used_away.get() + self.written_directly(), self.away());
+        let mut reading = self.reading.borrow_mut();
+        let calls = reading.weigh(self.pid, reads, is_away, &away).saturating_add(writes);
         (
             calls.saturating_add(unseen.writes),
             (bytes + reading.fetched_bytes).saturating_add(unseen.written_bytes),

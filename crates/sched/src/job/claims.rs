@@ -4,17 +4,19 @@
 //! A grant is moved in a millisecond, and a process in seconds. So a job spreads its share over its hosts by the work that it
 //! has left on each, and the cores follow the processes.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Outlook, Vacancy};
+use rustc_hash::FxBuildHasher;
 
 use super::Order;
 use super::site::Site;
 use crate::{RENEWAL, TICK, divide};
 
-pub(super) type Sites = BTreeMap<Destination, Site>;
+/// Each review sorts them.
+pub(super) type Sites = IndexMap<Destination, Site, FxBuildHasher>;
 
 /// What the processes that found no place need.
 #[derive(Clone, Copy, Debug, Default)]

@@ -27,9 +27,10 @@ pub(super) fn grant_allocation(now: Duration, table: &mut Table, home: &Site, pi
 fn ungranted(now: Duration, table: &Table, home: &Site) -> Vec<Birth> {
     let Some(room_bytes) = home.known_room_bytes() else { return Vec::new() };
     let mut earlier_bytes = 0;
-    let mut pledged: Vec<_> =
-        table.processes.iter().filter(|(_, process)| process.is_home() && process.pledged_bytes() > 0).collect();
-    pledged.sort_by_key(|(_, process)| process.meter.pledge.since);
+    let members = home.members.iter().filter_map(|birth| table.processes.get_key_value(birth));
+    let mut pledged: Vec<_> = members.filter(|(_, process)| process.is_home() && process.pledged_bytes() > 0).collect();
+    pledged.sort_by_key(|(birth, process)| (process.meter.pledge.since, **birth));
+    pledged.dedup_by_key(|(birth, _)| **birth);
     pledged.retain(|(_, process)| {
         let has_room = match process.state {
             State::Running => home.grants_pledge(process, room_bytes, earlier_bytes),

@@ -48,6 +48,7 @@ pub(super) struct Meter {
     pub is_polling: bool,
     /// For how long it would wait for home in each second of CPU time, if it were away.
     pub cost_of_calls: f32,
+    are_calls_measured: bool,
     window: Sample,
     forks_in_window: u32,
     /// The memory that it had from its parent. `None` until a fork's first sample.
@@ -80,6 +81,7 @@ impl Meter {
             steady_bytes: 0,
             is_polling: false,
             cost_of_calls: 0.0,
+            are_calls_measured: false,
             window: last,
             forks_in_window: 0,
             inherited_bytes: None,
@@ -155,7 +157,15 @@ impl Meter {
         let seconds = sample.io_calls.saturating_sub(before.io_calls) as f32 * CALL_SECONDS
             + sample.io_bytes.saturating_sub(before.io_bytes) as f32 / LINK_BYTES_PER_SECOND
             + std::mem::take(&mut self.forks_in_window) as f32 * FORK_SECONDS;
-        (self.cost_of_calls, self.window) = (seconds / cpu.as_secs_f32(), sample);
+        (self.cost_of_calls, self.are_calls_measured, self.window) = (seconds / cpu.as_secs_f32(), true, sample);
+    }
+
+    pub fn is_before(&self, sample: &Sample) -> bool {
+        !self.has_baseline || self.last.at < sample.at
+    }
+
+    pub fn measured_cost_of_calls(&self) -> Option<f32> {
+        self.are_calls_measured.then_some(self.cost_of_calls)
     }
 
     /// Its threads that are runnable or in a short call home.

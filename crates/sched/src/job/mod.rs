@@ -3,8 +3,9 @@
 //! This file takes in what happens. For each decision, `table` tells workers from helpers, `holds` stops what must wait,
 //! `queue` lists what wants a core, `refill` hands out the cores that the job has, and `claims` asks for the rest.
 //! All of those guess what programs will do, and `overdue` steps in when they have guessed wrong.
-//! `turns` lets those that are left run now and then.
+//! `turns` lets those that are left run now and then. That is a *review*. A large job has few, and `top_up` decides between them.
 
+mod backlog;
 mod claims;
 mod core_limit;
 mod holds;
@@ -24,7 +25,9 @@ mod spell;
 mod stall;
 mod start;
 mod table;
+mod tally;
 mod time_slicing;
+mod top_up;
 mod turn;
 mod turns;
 mod why;
@@ -43,12 +46,14 @@ use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Need, Outlook};
 use roam_protocol::{NodeId, Pid};
 pub use sample::Sample;
-use saturation::KeeperLoad;
-use site::{Site, Usage, bytes_needed};
+use saturation::Saturation;
+use site::{Site, bytes_needed};
 use spell::Spell;
 use stall::Stall;
 use start::Start;
 use table::{HomeRoom, Table};
+use tally::Tally;
+use top_up::Line;
 use turns::Turns;
 pub use why::Reason;
 
@@ -74,6 +79,8 @@ const WORK_ALLOCATION_BYTES: u64 = 16 << 20;
 /// No core is kept for a move for longer than this, and none is put off for longer because it would be slow. Otherwise a
 /// move that is stuck could keep work from an idle node for more than the promised 30 s.
 const LONGEST_MOVE: Duration = Duration::from_secs(10);
+/// With so much room at home, short commands need no samples.
+const ROOM_FOR_COMMANDS_BYTES: u64 = 2 << 30;
 /// Shorter holds are not worth an event.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 /// How long a parent runs, whatever else should stop it, so that it can hear of a lost child.
@@ -133,7 +140,10 @@ pub struct Scheduler {
     outlook: Outlook,
     stall: Stall,
     overdue: Overdue,
-    keeper_load: KeeperLoad,
+    saturation: Saturation,
+    tally: Tally,
+    line: Option<Line>,
+    reviewed: Duration,
     /// The hosts to which the job's last move failed, and when.
     failed_hosts: BTreeMap<NodeId, Duration>,
     turns: Turns,
@@ -158,11 +168,14 @@ impl Scheduler {
             home_slots,
             started: now,
             table: Table::new(now, root, mode.spreads().then_some(room)),
-            sites: Sites::from([(Destination::Home, home)]),
+            sites: Sites::from_iter([(Destination::Home, home)]),
             outlook: Outlook::default(),
             stall: Stall::default(),
             overdue: Overdue::default(),
-            keeper_load: KeeperLoad::default(),
+            saturation: Saturation::default(),
+            tally: Tally::default(),
+            line: None,
+            reviewed: now,
             failed_hosts: BTreeMap::new(),
             turns: Turns::default(),
             home_cpu: Duration::ZERO,
@@ -184,16 +197,18 @@ impl Scheduler {
     /// A process has forked. The child may be held from the start.
     pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {
         self.table.born(now, pid, parent, place);
-        self.tick_period = FAST_TICK;
+        self.line_up(pid);
     }
 
     /// A process that had used `cpu` has exec'd, which it does at home, and may be held.
     pub fn exec(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, program: &str, cpu: Duration) {
+        self.mark(pid);
         self.table.exec(now, pid, parent, program, cpu);
-        self.tick_period = FAST_TICK;
+        self.line_up(pid);
     }
 
     pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
+        self.mark(pid);
         if let Some(process) = self.table.ended(pid, cpu).filter(|process| process.role == Role::Worker) {
             self.home_cpu +=
                 if process.is_home() { cpu.saturating_sub(process.meter.cpu()).min(TICK) } else { Duration::ZERO };
@@ -211,9 +226,18 @@ impl Scheduler {
         }
     }
 
-    /// All the CPU time that the keeper itself has used.
-    pub fn sampled_keeper(&mut self, now: Duration, cpu: Duration) {
-        self.keeper_load.observe(now, cpu);
+    /// The same for a sample that was begun at home at that time. The process may have moved, exec'd or been sampled since.
+    pub fn sampled_at_home(&mut self, begun: Duration, pid: Pid, sample: Sample) {
+        let is_news =
+            |process: &Process| process.is_home() && process.since <= begun && process.meter.is_before(&sample);
+        if self.table.get(pid).is_some_and(is_news) {
+            self.sampled(pid, sample);
+        }
+    }
+
+    /// For how long the keeper has been busy so far. One thread without a rest counts in full, whatever the others do.
+    pub fn sampled_keeper(&mut self, now: Duration, busy: Duration) {
+        self.saturation.observe_keeper(now, busy);
     }
 
     /// A process at home, which has just been sampled, is about to allocate `bytes`. It is held at once, without an order,
@@ -240,7 +264,7 @@ impl Scheduler {
     }
 
     fn grant_allocation(&mut self, now: Duration, pid: Pid) {
-        self.count_usage(now);
+        self.count_home(now, pid);
         holds::grant_allocation(now, &mut self.table, &self.sites[&Destination::Home], pid);
         let home = &self.sites[&Destination::Home];
         self.table.get_mut(pid).into_iter().for_each(|(process, _)| turns::grant_allocation(process, home));
@@ -253,6 +277,7 @@ impl Scheduler {
 
     /// A process is running in a new place.
     pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
+        self.mark(pid);
         let speed = self.table.move_speed;
         let Some((process, kinds)) = self.table.get_mut(pid) else { return };
         let was_ordered = matches!(&process.state, State::Moving { to, .. } if *to == place);
@@ -286,6 +311,7 @@ impl Scheduler {
         }
         process.since = now;
         timed_bytes.into_iter().for_each(|bytes| self.table.move_speed.record(bytes, took));
+        self.mark(pid);
     }
 
     /// The shared memory that a process which has just moved still has at home.
@@ -303,7 +329,7 @@ impl Scheduler {
 
     /// Whether such a process would fit, be it only once room has been made. If not, it would be killed there.
     pub fn could_fit_home(&mut self, now: Duration, pid: Pid, fills_bytes: u64) -> bool {
-        self.count_usage(now);
+        self.count_home(now, pid);
         let bytes = self.table.get(pid).map_or(0, |process| process.meter.resident_bytes().saturating_add(fills_bytes));
         let home = &self.sites[&Destination::Home];
         bytes <= home.room_for_return().max(SMALL_RETURN_BYTES) || home.can_make_room_for(bytes)
@@ -325,7 +351,7 @@ impl Scheduler {
         if !site_mut(&mut self.sites, &Destination::Home).hears_since(since) && now < since + TIME_TO_CONFIRM {
             return None;
         }
-        self.count_usage(now);
+        self.count_home(now, pid);
         let has_room = comes_regardless || !self.sites[&Destination::Home].is_out_of_memory();
         self.table.get_mut(pid).into_iter().filter(|_| !has_room).for_each(|(process, _)| process.stay(now));
         Some(has_room)
@@ -353,7 +379,7 @@ impl Scheduler {
 
     /// `fills_bytes` are part of `bytes`.
     fn begin_return(&mut self, now: Duration, pid: Pid, bytes: u64, fills_bytes: u64) -> bool {
-        self.count_usage(now);
+        self.count_home(now, pid);
         let home = &self.sites[&Destination::Home];
         // A buffer that could never fit is most likely far larger than what is read into it.
         let may_fill = bytes <= home.room_for_return() || home.can_make_room_for(bytes);
@@ -370,6 +396,7 @@ impl Scheduler {
             false => process.state = State::Moving { to: Destination::Home, since: now, held_for: process.held_for() },
         }
         process.comes_regardless = !must_wait && !fits;
+        self.mark(pid);
         !must_wait
     }
 
@@ -392,6 +419,7 @@ impl Scheduler {
 
     /// A move that was ordered did not happen.
     pub fn move_failed(&mut self, now: Duration, pid: Pid) {
+        self.mark(pid);
         if let Some((process, _)) = self.table.get_mut(pid)
             && process.is_moving()
         {
@@ -404,6 +432,7 @@ impl Scheduler {
     /// A held process runs again without an order, since it has a signal to deal with. It may be held anew.
     /// If it was ordered to move it still is, but it does not wait for that: its host may have just died.
     pub fn woken(&mut self, pid: Pid) {
+        self.mark(pid);
         let Some((process, kinds)) = self.table.get_mut(pid) else { return };
         match process.state.clone() {
             State::Held { .. } => process.run(kinds),
@@ -496,9 +525,13 @@ impl Scheduler {
         self.outlook.vacancies.retain(|vacancy| !matches!(&place, Destination::Node(host) if *host == vacancy.host));
         if place != Destination::Home && grant.is_some_and(|grant| grant.pressure.is_some()) {
             // The host's needs outrank the wish of the user who put a process there.
-            let guests = self.table.processes.values_mut().filter(|process| process.place == place);
-            guests.for_each(|process| process.stays_until = process.stays_until.min(now + STAY));
+            for birth in self.sites.get(&place).iter().flat_map(|site| &site.members) {
+                if let Some(guest) = self.table.processes.get_mut(birth).filter(|process| process.place == place) {
+                    guest.stays_until = guest.stays_until.min(now + STAY);
+                }
+            }
         }
+        self.tally.mark_place(&place);
         self.sites.entry(place).and_modify(|site| site.answered(now, grant));
     }
 
@@ -528,9 +561,19 @@ impl Scheduler {
         self.sites[&Destination::Home].known_room_bytes()
     }
 
-    pub fn to_sample(&self) -> Vec<Pid> {
-        let is_running = |process: &&Process| process.runs_at_home() || (process.is_home() && process.has_turn());
-        self.table.processes.values().filter(is_running).map(|process| process.pid).collect()
+    /// Those that run at home. Commands that began after `since` are left out, unless home is nearly full.
+    pub fn to_sample(&self, since: Duration) -> Vec<Pid> {
+        let is_running = |process: &Process| process.runs_at_home() || (process.is_home() && process.has_turn());
+        let has_room = self.sites[&Destination::Home].room_bytes() > ROOM_FOR_COMMANDS_BYTES;
+        let is_spared = |process: &Process| {
+            has_room
+                && process.role == Role::OnProbation
+                && process.since > since
+                && self.table.kinds[process.kind].is_helpers()
+                && !process.kind.is_forked()
+        };
+        let chosen = self.table.processes.values().filter(|process| is_running(process) && !is_spared(process));
+        chosen.map(|process| process.pid).collect()
     }
 
     /// Whether all its processes are running at home, so that births and ends can wait for the next tick.
@@ -547,14 +590,15 @@ impl Scheduler {
     /// The forks that `parent` has at home stay there until then. Whoever leaves first founds the family's snapshot, and
     /// one that has been running has rewritten much of what its unborn siblings will have in common.
     pub fn keep_forks(&mut self, parent: Pid, until: Duration) {
-        let forks =
-            self.table.processes.values_mut().filter(|process| process.parent == Some(parent) && process.is_home());
+        let all = self.table.processes.values_mut().chain(self.table.backlog.all_mut());
+        let forks = all.filter(|process| process.parent == Some(parent) && process.is_home());
         forks.for_each(|process| process.stays_until = until);
     }
 
-    /// What is to be done after all that has been passed in.
+    /// Reviews the whole job, and says what is to be done.
     pub fn poll(&mut self, now: Duration) -> Vec<Order> {
         let mut orders = Vec::new();
+        self.table.backlog.exchange(now, &mut self.table.processes);
         self.count_usage(now);
         let mut cannot_fit = false;
         if self.mode.spreads() {
@@ -565,7 +609,8 @@ impl Scheduler {
             self.core_limit = self.most_cores.map(|most| CoreLimit::enforce(now, &mut self.table, most, &mut orders));
         }
         if !orders.is_empty() {
-            self.count_usage(now);
+            self.mark_ordered(&orders);
+            self.count_changes(now);
         }
         let queue = queue::queue(now, self.mode, &self.table, &self.sites, self.home_slots);
         self.release_sleepers_cores(&queue);
@@ -583,20 +628,12 @@ impl Scheduler {
         home.needs_guests_memory = room::needs_guests_memory(now, &self.table, home, self.stall.is_asleep());
         let assured_cores = if now < self.started + queue::PASSING_LOAD { self.home_slots } else { 0 };
         let asking_since = self.asking_since.unwrap_or(now);
-        let is_saturated = self.is_saturated(now);
-        let Scheduler { table, sites, stall, outlook, .. } = self;
-        let lack = Refill {
-            now,
-            assured_cores,
-            asking_since,
-            is_saturated,
-            table,
-            sites,
-            stall,
-            outlook,
-            orders: &mut orders,
-        }
-        .run(&queue, self.core_limit);
+        self.saturation.judge(now, &self.table, &self.sites[&Destination::Home]);
+        let Scheduler { table, sites, stall, outlook, saturation, .. } = self;
+        let (lack, packing) =
+            Refill { now, assured_cores, asking_since, saturation, table, sites, stall, outlook, orders: &mut orders }
+                .run(&queue, self.core_limit);
+        self.line = Line::of(&queue, packing).filter(|_| self.most_cores.is_none());
         self.asking_since = (lack.cores_away > 0).then_some(asking_since);
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
@@ -605,7 +642,7 @@ impl Scheduler {
         let is_urgent = self.turns.give(now, &mut self.table, &self.sites, slots, &mut orders)
             | time_slicing::resume(now, &mut self.table, &mut orders)
             | self.table.needs_watching(now);
-        let longest = if is_urgent { FAST_TICK } else { TICK };
+        let longest = if is_urgent { self.fast_tick() } else { TICK.max(self.review_gap()) };
         self.tick_period = if self.mode.spreads() { self.time_to_fill_home().min(longest) } else { TICK };
         let is_growing =
             self.table.processes.values().any(|process| process.runs_at_home() && process.meter.is_growing);
@@ -619,11 +656,13 @@ impl Scheduler {
         self.tell(now, lack, &mut orders);
         if self.mode == Mode::Automatic && self.overdue.is_review_due(now) {
             // This forgets the places and links that were only kept in mind for processes that have not set out.
-            self.count_usage(now);
+            if self.review_gap().is_zero() || self.overdue.sees_idle_core() {
+                self.count_usage(now);
+            }
             self.overdue.review(Review {
                 now,
                 home_slots: self.home_slots,
-                is_saturated,
+                saturation: &self.saturation,
                 core_limit: self.core_limit,
                 table: &mut self.table,
                 sites: &mut self.sites,
@@ -631,11 +670,10 @@ impl Scheduler {
                 orders: &mut orders,
             });
         }
+        self.reviewed = now;
+        self.tally.open.retain(|host| self.sites.get(host).is_some_and(|site| site.has_idle_time(1.0, packing)));
+        self.mark_ordered(&orders);
         orders
-    }
-
-    fn is_saturated(&self, now: Duration) -> bool {
-        self.keeper_load.is_saturated(now, &self.table, &self.sites[&Destination::Home])
     }
 
     /// How soon the processes at home could have taken half of what the job may yet have there. The other half is for a
@@ -656,25 +694,7 @@ impl Scheduler {
 
     fn count_usage(&mut self, now: Duration) {
         self.table.update_horizon();
-        let (Table { processes, kinds, .. }, lengths) = (&self.table, self.table.lengths());
-        self.sites.values_mut().for_each(|site| site.usage = Usage::default());
-        for process in processes.values() {
-            let from = site_mut(&mut self.sites, &process.place);
-            from.usage.count(process, kinds, lengths);
-            if let State::Moving { to, since, .. } = &process.state {
-                from.usage.sent.add(process);
-                let usage = &mut site_mut(&mut self.sites, to).usage;
-                if now < *since + LONGEST_MOVE {
-                    usage.expect(to, process, kinds, lengths);
-                } else {
-                    usage.expect_memory(to, process, kinds);
-                }
-            }
-        }
-        let left_at_home = processes.values().map(|process| process.bytes_left_at_home);
-        site_mut(&mut self.sites, &Destination::Home).usage.add_left_behind(left_at_home.fold(0, u64::saturating_add));
-        self.sites.values_mut().for_each(|site| site.observe(now));
-        site_mut(&mut self.sites, &Destination::Home).disown_freed_bytes();
+        self.tally.count_all(now, &self.table, &mut self.sites);
     }
 
     /// Sleepers keep their cores only where the next process could go too. If those cores went back to their host, they

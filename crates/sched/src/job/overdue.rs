@@ -13,6 +13,7 @@ use super::claims::Sites;
 use super::core_limit::CoreLimit;
 use super::kinds::Kinds;
 use super::process::{Process, State};
+use super::saturation::Saturation;
 use super::site::Site;
 use super::spell::Spell;
 use super::table::{Birth, HOME_SLACK, Table};
@@ -47,7 +48,7 @@ pub(super) struct Overdue {
 pub(super) struct Review<'a> {
     pub now: Duration,
     pub home_slots: u32,
-    pub is_saturated: bool,
+    pub saturation: &'a Saturation,
     pub core_limit: Option<CoreLimit>,
     pub table: &'a mut Table,
     pub sites: &'a mut Sites,
@@ -164,7 +165,7 @@ impl Review<'_> {
     fn lacking(&self) -> Vec<Birth> {
         let lacks_core = |process: &Process| match process.held_for() {
             _ if process.is_stopped || process.is_moving() || process.needs_home || process.sleeps_in_turn() => false,
-            _ if process.is_home() && (self.is_saturated || process.is_pinned(self.now)) => false,
+            _ if self.saturation.holds(process) || process.is_pinned(self.now) => false,
             None | Some(Reason::TimeSlice) => {
                 let is_sharing = self.sites[&process.place].oversubscribed_since().is_some();
                 process.meter.is_paused() || (process.is_busy() && is_sharing)

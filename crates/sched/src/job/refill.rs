@@ -4,7 +4,7 @@
 //! the job's last wave, to break a stall, and for a process that cannot stay where it is.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roam_protocol::local::Destination;
@@ -14,6 +14,7 @@ use super::claims::{self, Lack, Sites, Size};
 use super::core_limit::CoreLimit;
 use super::process::{Process, Role, State};
 use super::queue::{NO_SLOWER, Waiting};
+use super::saturation::Saturation;
 use super::site::{Packing, Site, bytes_needed, work_left};
 use super::stall::{Stall, Urgency};
 use super::table::{Birth, HOME_SLACK, Table};
@@ -43,7 +44,7 @@ pub(super) struct Refill<'a> {
     pub assured_cores: u32,
     /// Since when it has been telling its daemon that it lacks cores, or now if it has not.
     pub asking_since: Duration,
-    pub is_saturated: bool,
+    pub saturation: &'a Saturation,
     pub table: &'a mut Table,
     pub sites: &'a mut Sites,
     pub stall: &'a mut Stall,
@@ -88,8 +89,8 @@ impl Mover {
 }
 
 impl Refill<'_> {
-    /// Returns what is needed for the processes that are left.
-    pub fn run(mut self, queue: &[Waiting], mut limit: Option<CoreLimit>) -> Lack {
+    /// Returns what is needed for the processes that are left, and how tightly cores are filled.
+    pub fn run(mut self, queue: &[Waiting], mut limit: Option<CoreLimit>) -> (Lack, Packing) {
         let (phase, mut lack) = (self.phase(queue, limit.is_some()), Lack::default());
         // Newborns of a kind are alike, so thousands are passed over once one has found no place.
         let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
@@ -106,15 +107,16 @@ impl Refill<'_> {
                 continue;
             }
             let is_plain = process.role == Role::Newborn && process.is_home() && process.may_move(self.now);
+            let kind = (process.kind, self.saturation.holds(process));
             // A running process does not take a core that a newborn will have as soon as the link is free.
-            let is_passed_over = (is_plain && unplaced_kinds.contains(&process.kind))
+            let is_passed_over = (is_plain && unplaced_kinds.contains(&kind))
                 || mover
                     .is_some_and(|mover| link_is_full || unplaced.is_some_and(|other| mover.is_no_easier_than(other)));
             if !is_passed_over && self.place(waiting, phase) {
                 continue;
             }
             let process = &self.table.processes[&waiting.birth];
-            unplaced_kinds.extend(is_plain.then_some(process.kind));
+            unplaced_kinds.extend(is_plain.then_some(kind));
             if !is_passed_over && self.sites[&process.place].usage.sending.has_room_for(process) {
                 unplaced = mover.or(unplaced);
             }
@@ -141,7 +143,40 @@ impl Refill<'_> {
                 }
             }
         }
-        lack
+        for (kind, count) in self.table.backlog.counts().filter(|_| limit.is_none()) {
+            let cores = count * (self.table.kinds[kind].threads.round() as u32).min(self.outlook.host_cores).max(1);
+            lack.cores += cores;
+            lack.cores_away += if unplaced_kinds.contains(&(kind, false)) { cores } else { 0 };
+        }
+        (lack, phase.packing)
+    }
+
+    /// Sends newborns from the front of the line to hosts' idle cores. Returns whether one is left for want of those.
+    pub fn top_up(mut self, line: &mut VecDeque<Birth>, hosts: &[Destination], packing: Packing) -> bool {
+        let phase = Phase { packing, is_last_wave: false, may_fit_home: false, fits_home: false, is_limited: false };
+        while let Some(&birth) = line.front() {
+            let (table, reason) = (&*self.table, Reason::Newborn);
+            let is_plain = |process: &&Process| {
+                let is_unstarted = process.role == Role::Newborn && process.held_for() == Some(reason);
+                let is_worker = table.kinds[process.kind].is_long() && !process.has_heavy_start(&table.kinds);
+                let is_idle = process.is_stopped || process.sleeps_in_turn();
+                is_unstarted && is_worker && !is_idle && process.is_home() && self.may_leave(process, reason, phase)
+            };
+            if let Some(process) = table.processes.get(&birth).filter(is_plain) {
+                let threads = self.size(process).cores as f32;
+                let suits = |(place, site): &(&Destination, &Site)| {
+                    site.has_idle_time(threads, packing) && self.may_go(process, reason, phase, place, site, None)
+                };
+                let sites = hosts.iter().filter_map(|host| self.sites.get_key_value(host));
+                let Some((place, _)) = sites.filter(suits).max_by_key(|(_, site)| site.idle_cores()) else {
+                    return self.sites[&Destination::Home].usage.sending.has_room_for(process);
+                };
+                self.start(Waiting { birth, reason }, place.clone(), None);
+                self.stall.end(self.now);
+            }
+            line.pop_front();
+        }
+        false
     }
 
     fn mover(&self, process: &Process) -> Mover {
@@ -162,7 +197,7 @@ impl Refill<'_> {
         };
         let cores: u32 = self.sites.values().map(Site::cores).sum();
         let held_threads: f32 = held().map(|process| process.threads(&table.kinds)).sum();
-        let is_deep = held_threads > cores as f32;
+        let is_deep = held_threads + table.backlog.count() as f32 > cores as f32;
         let is_all_home = || table.processes.values().all(|process| process.is_home() && !process.is_moving());
         let has_callers =
             || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
@@ -307,8 +342,7 @@ impl Refill<'_> {
             && (self.table.may_start_at_home(process.kind)
                 || self.sites.iter().any(|site| *site.0 != Destination::Home && is_idle(&site)));
         let places = self
-            .sites
-            .iter()
+            .within_reach(process, reason, phase)
             .filter(is_idle)
             .filter(|(place, _)| **place != Destination::Home || !is_home_taken)
             .filter(|(place, site)| self.may_go(process, reason, phase, place, site, None));
@@ -319,6 +353,19 @@ impl Refill<'_> {
         places
             .max_by(|one, other| rank(one).partial_cmp(&rank(other)).unwrap_or(std::cmp::Ordering::Equal))
             .map(|(place, _)| place.clone())
+    }
+
+    /// Spares a process that may not leave a look at every host.
+    fn within_reach(
+        &self,
+        process: &Process,
+        reason: Reason,
+        phase: Phase,
+    ) -> impl Iterator<Item = (&Destination, &Site)> {
+        let may_leave = self.may_leave(process, reason, phase);
+        let own = self.sites.get_key_value(&process.place).filter(|_| !may_leave && !process.is_home());
+        // Home is the first.
+        self.sites.iter().take(if may_leave { usize::MAX } else { 1 }).chain(own)
     }
 
     fn shared_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
@@ -429,9 +476,7 @@ impl Refill<'_> {
         let lingers = phase.may_fit_home && reason == Reason::Newborn;
         let wants_home = matches!(reason, Reason::Calls | Reason::NativeCall);
         let is_starting = process.is_running() && process.has_heavy_start(&self.table.kinds);
-        !is_starting
-            && process.may_move(self.now)
-            && !(wants_home || lingers || (self.is_saturated && process.is_home()))
+        !is_starting && process.may_move(self.now) && !(wants_home || lingers || self.saturation.holds(process))
     }
 
     /// What the process needs on a host. One with more threads than a host has cores takes a whole host.

@@ -70,7 +70,7 @@ pub(super) fn waiting_in_vain(now: Duration, table: &Table, sites: &Sites) -> Op
 pub(super) fn only_large(table: &Table) -> Option<(Birth, &Process)> {
     let (birth, large) = table.processes.iter().max_by_key(|(_, process)| size(process))?;
     let others = table.processes.values().filter(|process| process.pid != large.pid);
-    let others_bytes = others.map(size).fold(0, u64::saturating_add);
+    let others_bytes = others.map(size).fold(table.backlog.bytes, u64::saturating_add);
     (size(large) > SIBLINGS_TRIFLE_BYTES && others_bytes <= SIBLINGS_TRIFLE_BYTES).then_some((*birth, large))
 }
 

@@ -8,7 +8,7 @@ use roam_protocol::placement::{Claim, Grant, Pressure};
 use super::SMALL_RETURN_BYTES;
 use super::kinds::Kinds;
 use super::process::{Process, Role};
-use super::table::Lengths;
+use super::table::{Birth, Lengths};
 use crate::{RENEWAL, TICK};
 
 /// With this much of a core idle for each of its threads, another process is welcome.
@@ -60,6 +60,8 @@ pub(super) struct Site {
     is_look_waived: bool,
     stuck_since: Option<Duration>,
     pub usage: Usage,
+    /// The processes from which that is counted: see `tally`. Some may have left, or be listed twice.
+    pub members: Vec<Birth>,
     idle_since: Option<Duration>,
     oversubscribed_since: Option<Duration>,
     /// Since when its processes have had far less than was granted, and whether that is long enough to be believed.
@@ -78,7 +80,7 @@ pub(super) enum Packing {
     Ahead,
 }
 
-/// The job's processes that are at a site or on their way there. It is counted anew for each decision.
+/// The job's processes that are at a site or on their way there.
 #[derive(Default)]
 pub(super) struct Usage {
     processes: u32,
@@ -86,6 +88,8 @@ pub(super) struct Usage {
     rate: f32,
     pub load: f32,
     demand: f32,
+    /// The part of `load` that only keeps too many callers from one core.
+    padding: f32,
     /// The part of `demand` that is of processes which have just fallen asleep, and may only be in a slow call.
     pub pausing: f32,
     /// The CPU seconds that they have left, or their number while nothing is known of that.
@@ -149,6 +153,7 @@ impl Usage {
             // Callers come back at random, so cores are all busy only if some of them queue.
             let steady = (meter.load - 0.75 * meter.waiting).max(meter.rate.min(meter.load));
             self.load += steady.max(meter.demand() / MOST_PER_CORE);
+            self.padding += (meter.demand() / MOST_PER_CORE - steady).max(0.0);
             self.demand += meter.recent_demand;
             self.pausing += meter.recent_demand - meter.demand();
             let unstarted = if meter.cpu() < STARTED { (1.0 - meter.demand()).max(0.0) } else { 0.0 };
@@ -187,8 +192,9 @@ impl Usage {
         }
     }
 
-    /// Counts memory of processes that are elsewhere.
-    pub fn add_left_behind(&mut self, bytes: u64) {
+    /// Counts processes that only take memory.
+    pub fn add_passive(&mut self, processes: u32, bytes: u64) {
+        self.processes += processes;
         self.bytes = self.bytes.saturating_add(bytes);
     }
 
@@ -246,7 +252,7 @@ impl Site {
     /// Notes how long its cores have been too many or too few. To be called once the usage has been counted.
     pub fn observe(&mut self, now: Duration) {
         self.usage.sending = self.usage.sent;
-        let Usage { rate, load, .. } = self.usage;
+        let (rate, load) = (self.usage.rate, self.usage.load - self.usage.padding);
         // A fraction of a core comes in bursts, which are too far apart to be judged.
         let is_starved = self.grant.core_fraction.is_none()
             && rate < STARVED.0 * load.min(self.cores() as f32)
@@ -299,6 +305,10 @@ impl Site {
             Packing::Ahead => self.cores().div_ceil(4) as f32,
         };
         self.real_cores() + extra_cores - self.usage.load >= SPARE * threads
+    }
+
+    pub fn may_take_newborn(&self) -> bool {
+        self.has_idle_time(1.0, Packing::Ahead)
     }
 
     /// Whether it has whole cores for a process, even if the others there should stop waiting for home.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 
+use super::backlog::Backlog;
 use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
 use super::move_speed::MoveSpeed;
@@ -37,7 +38,9 @@ const STARTED_PER_SLOT: u32 = 3;
 pub(super) type Birth = u64;
 
 pub(super) struct Table {
+    /// All but those in the backlog.
     pub processes: BTreeMap<Birth, Process>,
+    pub backlog: Backlog,
     pub kinds: Kinds,
     pub move_speed: MoveSpeed,
     births: HashMap<Pid, Birth>,
@@ -88,6 +91,7 @@ impl Table {
             Process::new(now, root, None, KindId::UNKNOWN, Destination::Home, Meter::of_program(Duration::ZERO));
         Table {
             processes: BTreeMap::from([(0, first)]),
+            backlog: Backlog::default(),
             kinds: Kinds::new(),
             move_speed: MoveSpeed::new(),
             births: HashMap::from([(root, 0)]),
@@ -101,11 +105,18 @@ impl Table {
     }
 
     pub fn get(&self, pid: Pid) -> Option<&Process> {
-        self.processes.get(self.births.get(&pid)?)
+        let birth = self.birth_of(pid)?;
+        self.processes.get(&birth).or_else(|| self.backlog.get(birth))
+    }
+
+    pub fn birth_of(&self, pid: Pid) -> Option<Birth> {
+        self.births.get(&pid).copied()
     }
 
     pub fn get_mut(&mut self, pid: Pid) -> Option<(&mut Process, &mut Kinds)> {
-        Some((self.processes.get_mut(self.births.get(&pid)?)?, &mut self.kinds))
+        let birth = self.birth_of(pid)?;
+        self.backlog.recall(birth, &mut self.processes);
+        Some((self.processes.get_mut(&birth)?, &mut self.kinds))
     }
 
     pub fn lengths(&self) -> Lengths {
@@ -390,7 +401,9 @@ impl Table {
 
     /// A process has ended or exec'd, having used `cpu`.
     fn remove(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
-        let process = self.processes.remove(&self.births.remove(&pid)?)?;
+        let birth = self.births.remove(&pid)?;
+        self.backlog.recall(birth, &mut self.processes);
+        let process = self.processes.remove(&birth)?;
         process.start.cut_short(&mut self.kinds[process.kind].start);
         self.awaited.take_if(|(awaited, _)| *awaited == pid && process.role != Role::Worker);
         if process.role == Role::OnProbation {

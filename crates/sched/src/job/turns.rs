@@ -114,8 +114,9 @@ impl Turns {
         let waiting = || table.processes.iter().filter(|(_, process)| is_waiting(process) && !process.sleeps_in_turn());
         let front = waiting().next().map(|(birth, _)| *birth);
         self.front = front.map(|front| self.front.filter(|(before, _)| *before == front).unwrap_or((front, now)));
-        let growth_bytes =
-            waiting().map(|(_, process)| process.growth_bytes(&table.kinds)).fold(0, u64::saturating_add);
+        let growth_bytes = waiting()
+            .map(|(_, process)| process.growth_bytes(&table.kinds))
+            .fold(table.backlog.growth_bytes(&table.kinds), u64::saturating_add);
         let moving = (MOVING.0 + Duration::from_secs_f32(growth_bytes as f32 / LINK_BYTES_PER_SECOND)).min(MOVING.1);
         let is_moving = self.front.is_some_and(|(_, since)| now < since + moving);
         let home = &sites[&Destination::Home];
@@ -125,8 +126,14 @@ impl Turns {
             sites,
             cores,
             slots,
-            length: ROUND.mul_f32(cores / waiting().count().max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
-            taken_bytes: table.processes.values().map(|process| process.turn.grown_bytes).fold(0, u64::saturating_add),
+            length: ROUND
+                .mul_f32(cores / (waiting().count() + table.backlog.count()).max(1) as f32)
+                .clamp(LENGTHS.0, LENGTHS.1),
+            taken_bytes: table
+                .processes
+                .values()
+                .map(|process| process.turn.grown_bytes)
+                .fold(table.backlog.grown_bytes, u64::saturating_add),
             is_moving,
             may_all_grow: !is_moving && growth_bytes < home.spare_bytes(true),
             is_home_idle: idle_cores >= 0.5,

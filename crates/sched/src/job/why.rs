@@ -76,7 +76,7 @@ impl Scheduler {
                 "its last move failed, and another will be tried"
             }
             () if process.is_pinned(now) => "it must be at home, which has no core for it yet",
-            () if process.is_home() && self.is_saturated(now) => {
+            () if self.saturation.holds(process) => {
                 "its home is saturated by the job's calls, so that it would be slower elsewhere"
             }
             () if !site.usage.sent.has_room_for(process) => "its link is already full of moves",
