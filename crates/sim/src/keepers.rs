@@ -1,7 +1,7 @@
 //! Jobs, and what a keeper does around its [`Scheduler`].
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use roam_protocol::local::Destination;
 use roam_protocol::{JobKey, Pid};
@@ -45,7 +45,6 @@ pub struct Job {
     born: usize,
     user: String,
     next_tick: Duration,
-    is_tick: bool,
     next_report: Duration,
 }
 
@@ -87,7 +86,6 @@ impl Job {
             born: 0,
             user: user.to_owned(),
             next_tick: now,
-            is_tick: true,
             next_report: now,
         }
     }
@@ -143,9 +141,9 @@ impl World {
             return;
         }
         if now >= job.next_tick {
-            job.scheduler.to_sample(now).into_iter().for_each(|pid| job.sample(now, pid));
+            job.scheduler.to_sample().into_iter().for_each(|pid| job.sample(now, pid));
             job.scheduler.sampled_keeper(now, Duration::from_secs_f64(job.keeper_cpu));
-            (job.next_tick, job.has_news, job.is_tick) = (now + job.scheduler.tick_period(), true, true);
+            (job.next_tick, job.has_news) = (now + job.scheduler.tick_period(), true);
         }
         job.launch(now);
         if now >= job.next_report {
@@ -160,13 +158,7 @@ impl World {
         if !std::mem::take(&mut job.has_news) || job.ended.is_some() {
             return;
         }
-        let is_review = std::mem::take(&mut job.is_tick) || job.scheduler.is_review_due(self.now);
-        let began = Instant::now();
-        let (orders, (count, time)) = match is_review {
-            true => (job.scheduler.poll(self.now), &mut self.counts.reviews),
-            false => (job.scheduler.top_up(self.now), &mut self.counts.top_ups),
-        };
-        (*count, *time) = (*count + 1, *time + began.elapsed());
+        let orders = job.scheduler.poll(self.now);
         job.next_tick = job.next_tick.min(self.now + job.scheduler.tick_period());
         orders.into_iter().for_each(|order| self.obey(index, order));
     }

@@ -46,9 +46,6 @@ pub struct Counts {
     pub fullest: f64,
     /// How long the owners who came back in a morning had guests.
     pub eviction: Duration,
-    /// The schedulers' decisions of both kinds, and the real time that they took.
-    pub reviews: (u32, Duration),
-    pub top_ups: (u32, Duration),
 }
 
 impl fmt::Display for Counts {

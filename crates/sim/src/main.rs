@@ -7,7 +7,7 @@ use roam_sim::night::{Night, Program};
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 fn main() {
-    let experiments: [(&str, fn()); 8] = [
+    let experiments: [(&str, fn()); 7] = [
         ("alone", alone),
         ("waiting", waiting),
         ("herd", herd),
@@ -15,7 +15,6 @@ fn main() {
         ("evening", evening),
         ("night", night),
         ("campus", campus),
-        ("decisions", decisions),
     ];
     let chosen: Vec<String> = std::env::args().skip(1).collect();
     for (name, run) in
@@ -121,21 +120,6 @@ fn campus() {
             world.counts,
             began.elapsed()
         );
-    }
-}
-
-/// What one job's decisions cost, with four processes for each core.
-fn decisions() {
-    for nodes in [10, 100, 1000] {
-        let mut world = World::new(Cluster { cores: 5, step: Duration::from_millis(50), ..desktops(nodes, 1) });
-        world.start(0, "ada", Workload::sweep(20 * nodes, 30.0));
-        world.run_for(35.0);
-        (world.counts, world.cluster.step) = (Default::default(), Duration::from_millis(5));
-        let busy = world.measure_cores(3.0)[0] / (5 * nodes) as f64;
-        println!("  {} processes on {nodes} nodes: {busy:.3} of the cores busy", 20 * nodes);
-        for (name, (count, time)) in [("reviews", world.counts.reviews), ("top-ups", world.counts.top_ups)] {
-            println!("    {} {name} a second, of {:.0?}", count / 3, time / count.max(1));
-        }
     }
 }
 
