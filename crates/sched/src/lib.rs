@@ -14,6 +14,7 @@
 
 pub mod job;
 pub mod node;
+pub mod small;
 
 use std::time::Duration;
 

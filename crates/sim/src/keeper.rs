@@ -5,7 +5,11 @@ use std::time::Duration;
 
 use roam_protocol::Pid;
 use roam_protocol::local::{Advice, Destination};
-use roam_sched::job::{Arrival, Order, Sample, Scheduler};
+#[cfg(not(feature = "small"))]
+use roam_sched::job::Scheduler;
+use roam_sched::job::{Arrival, Order, Sample};
+#[cfg(feature = "small")]
+use roam_sched::small::Scheduler;
 
 use crate::daemons::{index_of, name_of};
 use crate::model::{Counters, Event, Job, LAUNCHER};
@@ -114,7 +118,7 @@ impl World {
         std::mem::take(&mut self.jobs[index].events).into_iter().for_each(|(pid, event)| self.hear(index, pid, event));
         let (now, job, keeper) = (self.now, &self.jobs[index], &mut self.keepers[index]);
         if now >= keeper.next_tick {
-            keeper.scheduler.to_sample().into_iter().for_each(|pid| keeper.sample(now, job, pid));
+            keeper.scheduler.to_sample(now).into_iter().for_each(|pid| keeper.sample(now, job, pid));
             keeper.scheduler.sampled_keeper(now, Duration::from_secs_f64(job.keeper_cpu));
             (keeper.next_tick, keeper.has_news) = (now + keeper.scheduler.tick_period(), true);
         }

@@ -10,7 +10,7 @@ use roam_sim::score::Score;
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 fn main() {
-    let experiments: [(&str, fn()); 7] = [
+    let experiments: [(&str, fn()); 8] = [
         ("alone", alone),
         ("waiting", waiting),
         ("herd", herd),
@@ -18,6 +18,7 @@ fn main() {
         ("evening", evening),
         ("night", night),
         ("campus", campus),
+        ("means", means),
     ];
     let chosen: Vec<String> = std::env::args().skip(1).collect();
     if chosen.first().is_some_and(|word| word == "lab") {
@@ -157,6 +158,36 @@ fn campus() {
             world.counts,
             began.elapsed()
         );
+    }
+}
+
+/// Means over many small nights, by which to compare two policies. `$FIRST_SEED` gives new ones.
+fn means() {
+    let first: u64 = std::env::var("FIRST_SEED").map_or(1, |seed| seed.parse().expect("a number"));
+    for (nodes, cores, seconds, processes, nights) in [(12, 2, 15.0, (15, 60), 16), (20, 8, 60.0, (100, 400), 4)] {
+        let mut sums = [0.0; 5];
+        for seed in first..first + nights {
+            let mut programs = Program::ALL.to_vec();
+            fastrand::Rng::with_seed(seed).shuffle(&mut programs);
+            let night = Night { seed, programs, researchers: 6, processes, seconds, megabytes: (20, 300) };
+            let step = Duration::from_secs_f64(seconds / 1500.0);
+            let mut world = World::new(Cluster {
+                step,
+                memory_bytes: u64::from(cores) << 32,
+                ..Cluster::of_lab(nodes, cores, seed)
+            });
+            let score = world.play(&night, false);
+            let workers: usize = night.bookings().iter().map(|job| job.processes).sum();
+            let (moves, gigabytes) =
+                (world.counts.moves as f64 / workers as f64, world.counts.bytes_moved as f64 / 1e9);
+            let figures = [score.median(), score.slowest(), score.goodput, moves, gigabytes];
+            sums.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure / nights as f64);
+        }
+        let [median, slowest, goodput, moves, gigabytes] = sums;
+        print!(
+            "  {nodes} x {cores} cores, {seconds} s: median {median:.3}, slowest {slowest:.3}, goodput {goodput:.3}; "
+        );
+        println!("{moves:.2} moves a worker, {gigabytes:.1} GB");
     }
 }
 
