@@ -101,8 +101,8 @@ pub(super) struct Books {
     /// The cores that are granted, and the load beyond them in crowded places.
     pub cores: i64,
     pub excess: i64,
-    /// Those that have begun come first.
-    pub waiting: BTreeSet<(bool, Key)>,
+    /// Those that have begun come first, by size.
+    pub waiting: BTreeSet<(i64, Key)>,
     pub due_turns: BTreeSet<(Duration, Key)>,
     pub in_turn: BTreeSet<Key>,
     /// Guests that are paused, or have to come home.
@@ -149,7 +149,11 @@ impl Books {
     fn enter(&mut self, process: &Process, sign: i64) {
         let (key, is_running) = (process.key, process.state == State::Running);
         if let State::Waiting { next_turn, turn_from, .. } = process.state {
-            list(&mut self.waiting, process.wants_core().then_some((!process.has_begun, key)), sign);
+            list(
+                &mut self.waiting,
+                process.wants_core().then_some((if process.has_begun { -process.image_bytes() } else { 0 }, key)),
+                sign,
+            );
             list(&mut self.due_turns, turn_from.is_none().then_some((next_turn, key)), sign);
             list(&mut self.in_turn, turn_from.map(|_| key), sign);
         }

@@ -29,6 +29,8 @@ use crate::TICK;
 use crate::job::{Arrival, Mode, Order, Reason, Sample};
 
 const FAST_TICK: Duration = Duration::from_millis(12);
+/// What home's cores could fill before the next sample.
+const MARGIN_BYTES_PER_CORE: i64 = 64 << 20;
 const STAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -43,6 +45,9 @@ pub struct Scheduler {
     most_cpu: Duration,
     /// When a process last began to wait, or the job last got a further core.
     unsettled: Duration,
+    /// When one last got a core, and when one last grew at home.
+    started: Duration,
+    grew: Duration,
     next_turn: Duration,
     cores_coming: u32,
     looks: BTreeSet<(Duration, SiteId)>,
@@ -112,13 +117,20 @@ impl Scheduler {
         }
         self.most_cpu = self.most_cpu.max(sample.cpu);
         let home = &self.books.sites[HOME];
-        let is_full = is_home && home.spare_bytes(true) + home.used.growth_bytes <= 0;
+        let grows = is_home && sample.resident_bytes > before.resident_bytes;
+        let room_bytes = home.spare_bytes(true) + if process.has_begun { home.used.growth_bytes } else { 0 };
+        let is_alone = home.used.busy <= 1 && process.has_begun;
+        let would_fill =
+            grows && room_bytes <= if is_alone { 0 } else { MARGIN_BYTES_PER_CORE * i64::from(self.home_slots) };
+        if grows {
+            self.grew = now;
+        }
         let waits = self.books.change(pid, |process, kind| {
             let wakes = !process.has_begun && !process.has_children && before.runnable == 0 && sample.runnable > 0;
             let is_new = wakes && process.state == State::Running && !process.is_on_probation;
             process.observe(sample, kind);
             let reason = match () {
-                () if is_full && sample.resident_bytes > before.resident_bytes => Reason::Memory,
+                () if would_fill => Reason::Memory,
                 () if is_new && !kind.admits() => Reason::Newborn,
                 () => return false,
             };
@@ -226,7 +238,11 @@ impl Scheduler {
 
     pub fn tick_period(&self) -> Duration {
         let is_urgent = !self.books.in_turn.is_empty() || self.books.sites[HOME].used.growth_bytes > 0;
-        if is_urgent || self.books.now < self.unsettled + TICK || self.births < 4 { FAST_TICK } else { TICK }
+        if is_urgent || self.books.now < self.unsettled.max(self.grew) + TICK || self.births < 4 {
+            FAST_TICK
+        } else {
+            TICK
+        }
     }
 
     pub fn poll(&mut self, now: Duration) -> Vec<Order> {

@@ -78,6 +78,8 @@ pub(super) struct Process {
     /// The size that its allocations announce, and its CPU time when it last allocated or grew.
     pub allocated_bytes: i64,
     pub grew_at_cpu: Duration,
+    /// Its size when its last turn began.
+    pub turn_bytes: i64,
     /// What is in the totals for it: where it is, and where it is going.
     pub counted: [(SiteId, Use); 2],
 }
@@ -100,6 +102,7 @@ impl Process {
             load: 1.0,
             calling: 0.0,
             allocated_bytes: 0,
+            turn_bytes: 0,
             grew_at_cpu: Duration::ZERO,
             counted: Default::default(),
         }
@@ -138,7 +141,8 @@ impl Process {
         let (cpu_ms, growth_bytes) = (self.last.cpu.as_millis().min(1 << 40) as i64, self.growth_bytes(kind));
         match self.state {
             State::Running if self.wants_core() && (self.has_begun || self.site != HOME) => {
-                let load = (self.load.max(self.calling / MOST_PER_CORE) * CORE as f32) as i64;
+                // Callers come back at random, so cores are all busy only if some of them queue.
+                let load = ((self.load - 0.75 * self.calling).max(self.calling / MOST_PER_CORE) * CORE as f32) as i64;
                 [(self.site, Use { load, busy: 1, cpu_ms, growth_bytes, ..here }), nothing]
             }
             State::Running if self.has_begun && bytes > 0 => [(self.site, Use { growth_bytes, ..here }), nothing],

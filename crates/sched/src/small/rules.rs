@@ -26,6 +26,10 @@ const WORTH_SHARING: (f32, f32) = (1.5, 10.0);
 /// Turns take this part of home's cores, and so much of its memory.
 const TURN_SHARE: f32 = 0.25;
 const TURN_BYTES_PER_SECOND: f32 = 4e6;
+/// All have a turn within this time, unless turns would be shorter than this.
+const ROUND: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(3));
+/// When no process has got a core for this long, those that run may be waiting for the rest to grow.
+const STANDSTILL: Duration = Duration::from_secs(20);
 
 impl Scheduler {
     pub(super) fn free_the_stuck(&mut self) {
@@ -53,11 +57,10 @@ impl Scheduler {
                 continue;
             }
             let (threads, is_last_wave) = (self.cores_for(process), self.is_last_wave(process));
-            let is_stalled =
-                books.away.busy + books.sites[HOME].used.busy == 0 && books.now >= self.unsettled + SETTLED;
-            let last_resort = is_stalled
-                && process.site == HOME
-                && books.sites[HOME].spare_bytes(true) > self.bytes_needed(process, HOME);
+            let is_stalled = books.sites[HOME].used.busy == 0
+                && (books.away.busy == 0 || reason == Reason::Memory)
+                && books.now >= self.unsettled + SETTLED;
+            let last_resort = is_stalled && process.site == HOME && books.sites[HOME].spare_bytes(true) > 0;
             let suits = |site: &Site| is_last_wave || site.idle() >= SPARE * i64::from(threads);
             let needs_core = process.has_begun || kind.is_long();
             match self.find_place(process, suits).or(last_resort.then_some(HOME)).filter(|_| needs_core) {
@@ -128,6 +131,7 @@ impl Scheduler {
     }
 
     fn start(&mut self, pid: Pid, to: SiteId, reason: Reason) {
+        self.started = self.books.now;
         let place = self.books.place_of(to);
         self.orders.extend(self.books.change(pid, |process, kind| {
             if process.site == to {
@@ -144,10 +148,9 @@ impl Scheduler {
         for (_, pid) in self.books.in_turn.clone() {
             let process = &self.books.processes[&pid];
             match process.state {
-                State::Waiting { turn_from: Some(cpu), .. } if process.last.cpu >= cpu + WORK => self.end_turn(
-                    pid,
-                    if process.grew_at_cpu > cpu { (process.own_bytes() - (4 << 20)).max(0) } else { 0 },
-                ),
+                State::Waiting { turn_from: Some(cpu), .. } if process.last.cpu >= cpu + self.turn_length() => {
+                    self.end_turn(pid, process.own_bytes() - process.turn_bytes.max(4 << 20))
+                }
                 _ => awake += u32::from(process.wants_core()),
             }
         }
@@ -162,10 +165,18 @@ impl Scheduler {
         Vec::from_iter(due).into_iter().for_each(|pid| self.begin_turn(pid));
     }
 
+    fn turn_length(&self) -> Duration {
+        ROUND
+            .0
+            .mul_f32(TURN_SHARE * self.home_slots as f32 / self.books.waiting.len().max(1) as f32)
+            .clamp(ROUND.1, WORK)
+    }
+
     pub(super) fn begin_turn(&mut self, pid: Pid) {
         self.books.change(pid, |process, _| {
             if let State::Waiting { turn_from: from @ None, .. } = &mut process.state {
-                (*from, process.has_baseline) = (Some(process.last.cpu), false);
+                *from = Some(process.last.cpu);
+                (process.has_baseline, process.turn_bytes) = (false, process.own_bytes());
             }
         });
         self.orders.push(Order::Release(pid));
@@ -173,7 +184,8 @@ impl Scheduler {
 
     pub(super) fn end_turn(&mut self, pid: Pid, taken_bytes: i64) {
         let now = self.books.now;
-        let rest = WORK.as_secs_f32() / (TURN_SHARE * self.home_slots.max(1) as f32);
+        let taken_bytes = if now < self.started + STANDSTILL { taken_bytes } else { 0 };
+        let rest = self.turn_length().as_secs_f32() / (TURN_SHARE * self.home_slots.max(1) as f32);
         self.next_turn = self.next_turn.max(now)
             + Duration::from_secs_f32(rest.max(taken_bytes as f32 / TURN_BYTES_PER_SECOND).min(20.0));
         self.books.change(pid, |process, _| {
