@@ -20,6 +20,7 @@ pub mod memory;
 pub mod namespaces;
 pub mod overcommit;
 pub mod private_mounts;
+pub mod proc_opens;
 pub mod procfs;
 #[cfg(feature = "puppet")]
 pub mod puppet;

@@ -335,8 +335,9 @@ pub fn cpu_count() -> Vec<Instruction> {
 /// Worn as well at home once any process of the job has left. The file that is opened may be one under /proc that shows
 /// CPU time, and a filter cannot see its path. Nor can it see whether a message brings a descriptor of one.
 /// And a birth may be refused only because of the deputies' spare threads.
-pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
+pub fn opens(stub: Range<u64>, are_reported: bool) -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
+        _ if are_reported && (nr == __NR_open || nr == __NR_openat) => ALLOW,
         _ if nr == __NR_open || nr == __NR_openat => Decision::called_from(stub.clone(), ALLOW, if_opens_to_read(nr)),
         _ if nr == __NR_recvmsg || nr == __NR_recvmmsg => Decision::called_from(stub.clone(), ALLOW, TRACE),
         _ if is_birth(nr.into()) => Decision::called_from(stub.clone(), ALLOW, TRACE),

@@ -228,7 +228,7 @@ impl Process {
             self.note_reapings();
         }
         if self.hides_opens() {
-            wear(thread, &filter::opens(ZONE)).await?;
+            wear(thread, &filter::opens(ZONE, roam_os::proc_opens::are_reported())).await?;
             self.filters.shows_opens = true;
             self.filters.note_kept_view();
         }

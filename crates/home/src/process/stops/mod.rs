@@ -85,6 +85,10 @@ impl Process {
                 }
                 self.release(tid).await
             }
+            Status::Signal(signal) if roam_os::proc_opens::is_report(&thread.tracee, signal) => {
+                self.note_reported_open();
+                self.proceed(tid, 0)
+            }
             Status::Signal(signal) if thread.slot.is_some() => self.on_deputy_signal(tid, signal).await,
             Status::Signal(libc::SIGSEGV) if self.is_at_cpuid(tid) => self.on_cpuid(tid).await,
             Status::Signal(libc::SIGSYS) if leak_checks::is_refused_clone(&thread.tracee)? => self.clone_traced(tid),

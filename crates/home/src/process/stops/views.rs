@@ -108,6 +108,14 @@ impl Process {
         Ok(())
     }
 
+    /// A thread may have opened a file that shows counters: see `roam_os::proc_opens`.
+    pub fn note_reported_open(&mut self) {
+        if self.role.is_native() {
+            let views = &mut self.program.views;
+            (views.is_reader, views.calls_to_follow, views.may_keep_one) = (true, CALLS_TO_READ, true);
+        }
+    }
+
     /// For a native thread that is leaving a call.
     pub async fn amend_native_call(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
