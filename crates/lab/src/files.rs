@@ -183,8 +183,6 @@ fn mount_sys(node: Node) -> Result<()> {
     fs::write(online, format_cores(&node.machine().cores) + "\n")?;
     DetachedMount::of(online)?.attach("/sys/devices/system/cpu/online".as_ref())?;
     make_read_only("/sys".as_ref())?;
-    // As systemd does, where the kernel has it.
-    let _ = mount("bpf", "/sys/fs/bpf", "mode=700");
     mount("tmpfs", "/sys/fs/cgroup", "mode=755")
 }
 

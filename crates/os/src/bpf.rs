@@ -1,8 +1,5 @@
 //! What the few small BPF programs have in common: their instructions, and the requests that load and run them.
 
-pub mod code;
-pub mod types;
-
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
@@ -101,17 +98,6 @@ pub fn load(kind: u32, code: &[Instruction]) -> io::Result<OwnedFd> {
 pub fn attach(program: &OwnedFd, tracepoint: &std::ffi::CStr) -> io::Result<OwnedFd> {
     let mut request = Request::new();
     request.address(0, tracepoint); // name
-    request.number(8, program.as_raw_fd() as u32); // prog_fd
-    request.open(RAW_TRACEPOINT_OPEN)
-}
-
-/// The same for a place that the kernel names by the ID of its type. `how` is a `bpf_attach_type`.
-pub fn attach_by_type(code: &[Instruction], how: u32, place: u32) -> io::Result<OwnedFd> {
-    const TRACING: u32 = 26;
-    let mut request = Request::for_program(TRACING, code);
-    request.number(68, how); // expected_attach_type
-    request.number(108, place); // attach_btf_id
-    let (program, mut request) = (request.open(PROG_LOAD)?, Request::new());
     request.number(8, program.as_raw_fd() as u32); // prog_fd
     request.open(RAW_TRACEPOINT_OPEN)
 }

@@ -11,7 +11,6 @@ mod foreground;
 mod landlock;
 pub mod links;
 mod pipe;
-mod pipe_guard;
 mod relay;
 mod screen;
 mod terminal;
@@ -35,7 +34,6 @@ use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets
 
 pub use self::foreground::Turn;
 pub use self::pipe::{seal as seal_pipe, shared_inputs as shared_input_pipes};
-pub use self::pipe_guard::install as install_pipe_guard;
 pub use self::relay::{Relays, ties};
 
 /// Readable, where they exist. None of them should hold a socket, or anything of a user's.

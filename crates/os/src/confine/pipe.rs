@@ -11,7 +11,6 @@ use rustix::event::epoll;
 use rustix::fs::{Mode, OFlags, Uid, fchmod, fchown, fcntl_setfl, fstat, fstatfs};
 
 use super::descriptors::{self, Inherited};
-use super::pipe_guard::{self, GUARDED_MODE};
 use crate::credentials::{Privilege, ROOT, STRANGER, is_jobs_user};
 use crate::task::{borrow_descriptor, reopen};
 
@@ -26,23 +25,21 @@ pub fn shared_inputs() -> io::Result<Vec<i32>> {
     Ok(inputs(&all).filter(is_shared).map(|ends| ends[0].descriptor.as_raw_fd()).collect())
 }
 
-/// Leaves a tracee's pipe for its job only to read, and without the guard for its user too. Descriptors that are open already work as before.
+/// Leaves a tracee's pipe for its user only to read. Descriptors that are open already work as before.
 pub fn seal(tid: i32, number: i32) -> io::Result<()> {
     let pipe = borrow_descriptor(tid, number)?;
     if !is_anonymous(&pipe) {
         return Err(io::ErrorKind::InvalidInput.into());
     }
-    let is_guarded = pipe_guard::is_installed();
     if is_jobs_user(fstat(&pipe)?.st_uid) {
         // This fails if another job's keeper has just done both.
-        let _ = fchmod(&pipe, Mode::from_raw_mode(if is_guarded { GUARDED_MODE } else { 0o440 }));
+        let _ = fchmod(&pipe, Mode::RUSR | Mode::RGRP);
         // Root's jobs must not own it either, but a user namespace may have no stranger.
         let give = |uid| fchown(&pipe, Some(Uid::from_raw(uid)), None);
         Privilege::GiveAway.exercise(|| give(STRANGER).or_else(|_| give(ROOT)))?;
     }
     let status = fstat(&pipe)?;
-    let is_sealed = !is_jobs_user(status.st_uid) && status.st_mode & 0o022 == 0
-        || (status.st_uid, status.st_mode) == (STRANGER, GUARDED_MODE) && pipe_guard::is_installed();
+    let is_sealed = !is_jobs_user(status.st_uid) && status.st_mode & 0o022 == 0;
     if is_sealed { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 

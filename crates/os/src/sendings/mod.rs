@@ -4,13 +4,15 @@
 //! one natively ends all threads before the sender's call returns. So a BPF program runs inside that call. It notes the name, and
 //! for a fatal signal makes every thread trap, which takes Linux 6.13.
 
+mod code;
 mod program;
+mod types;
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
 
-use crate::bpf::types::{ALIAS, KernelTypes};
+use self::types::{ALIAS, KernelTypes};
 use crate::bpf::{self, Request};
 use crate::credentials::Privilege;
 
@@ -80,11 +82,16 @@ fn use_table(command: u32, key: Key, value: u64) -> u64 {
 
 fn attach() -> io::Result<Watch> {
     const LRU_HASH: u32 = 9;
+    const TRACING: u32 = 26;
     const TRACE_RAW_TP: u32 = 23;
     let table = bpf::new_map([LRU_HASH, size_of::<Key>() as u32, size_of::<u64>() as u32, MOST_KEYS, 0])?;
     let outermost_pid = bpf::run(&bpf::load(bpf::RAW_TRACEPOINT, &program::own_pid())?, 0)?;
     let types = KernelTypes::read()?;
     let code = program::on_sending(&types, outermost_pid, table.as_raw_fd())?;
-    let attachment = bpf::attach_by_type(&code, TRACE_RAW_TP, types.id(ALIAS, "btf_trace_signal_generate")?)?;
-    Ok(Watch { table, _attachment: attachment })
+    let mut request = Request::for_program(TRACING, &code);
+    request.number(68, TRACE_RAW_TP); // expected_attach_type
+    request.number(108, types.id(ALIAS, "btf_trace_signal_generate")?); // attach_btf_id
+    let (program, mut request) = (request.open(bpf::PROG_LOAD)?, Request::new());
+    request.number(8, program.as_raw_fd() as u32); // prog_fd
+    Ok(Watch { table, _attachment: request.open(bpf::RAW_TRACEPOINT_OPEN)? })
 }

@@ -6,12 +6,12 @@ use libc::{SIGABRT, SIGBUS, SIGCHLD, SIGCONT, SIGFPE, SIGILL, SIGKILL, SIGQUIT, 
 use libc::{SIGTRAP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH, SIGXCPU, SIGXFSZ};
 use roam_abi::cpu::signal_bit;
 
+use super::code::Code;
+use super::code::Operation::{Add, Multiply, Set, ShiftLeft, ShiftRight};
+use super::code::Test::{HasAnyOf, Is, IsNot};
+use super::code::Value::{self, Number, Register};
+use super::types::{FUNCTION, KernelTypes};
 use super::{Key, Kind};
-use crate::bpf::code::Code;
-use crate::bpf::code::Operation::{Add, Multiply, Set, ShiftLeft, ShiftRight};
-use crate::bpf::code::Test::{HasAnyOf, Is, IsNot};
-use crate::bpf::code::Value::{self, Number, Register};
-use crate::bpf::types::{FUNCTION, KernelTypes};
 use crate::bpf::{GET_CURRENT_PID_TGID, Instruction, RESULT};
 
 const SIGNAL: u8 = 6;

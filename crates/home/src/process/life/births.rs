@@ -9,7 +9,7 @@ use roam_abi::cpu::{Registers, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
-use roam_os::confine::{Relays, install_pipe_guard, seal_pipe};
+use roam_os::confine::{Relays, seal_pipe};
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs;
 use roam_os::tracee::Tracee;
@@ -53,9 +53,6 @@ pub fn seize_root(job: &Arc<Job>) -> anyhow::Result<()> {
     let tracee = job.tracer.seize_until_exit(pid.0, &process.record.wakeup, stays_traced);
     let tracee = tracee.context("tracing the command; is a debugger attached?")?;
     crate::placement::fit_brake(job, &tracee);
-    if !job.spec.options.shared_pipes.is_empty() {
-        install_pipe_guard().unwrap_or_else(|error| tracing::debug!(%error, "shared pipes are made read-only"));
-    }
     FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
     // It may have changed between the look and the seizing.
     privileges::check_first(pid, job.spec.uid)?;

@@ -16,7 +16,6 @@ pub enum Value {
 pub enum Operation {
     Add = 0x07,
     Multiply = 0x27,
-    And = 0x57,
     ShiftLeft = 0x67,
     ShiftRight = 0x77,
     Set = 0xb7,
@@ -75,7 +74,7 @@ impl Code {
         self.0.push(op(bpf::STORE, STACK, source, local, 0));
     }
 
-    /// One of the program's arguments, before the first call.
+    /// One of a tracepoint's arguments, before the first call.
     pub fn load_argument(&mut self, target: u8, index: i16) {
         self.0.push(op(bpf::LOAD, target, 1, 8 * index, 0));
     }
