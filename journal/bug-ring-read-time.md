@@ -2,7 +2,7 @@
 
 What follows is the earlier state: see [cause-time-that-home-lacks](cause-time-that-home-lacks.md) and [cause-rings-read-unseen](cause-rings-read-unseen.md).
 
-**Open.**
+**Mended for plain reads.**
 
 ## How it shows
 A ring read 0.00 s from the `stat` of a child that had computed away for a second.

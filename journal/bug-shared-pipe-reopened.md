@@ -59,3 +59,10 @@ The last is what 6ea925e gives up, and its documents say so. It is a refusal wit
 By reading; nothing was built. **It is a choice, and no proof**, as the section says. The table of what must give way holds: the writer and the job are the same user to every check that a pipe's open makes.
 One reason against the hook is weaker than it reads, since a keeper's programs for [signals](cause-unseen-senders.md) also run for the whole machine. They do go with the job, which this one could not.
 A hook that the daemon pins, and drops once the pipe has no holder, would be exact and not for good. So this is an open refusal with a likely cure, on kernels that allow such a hook.
+
+## The hook was built, and could not be tried
+It is in the history ("Try a BPF hook that guards a confined job's shared pipe"). It has no state, which settles the question of lifetime: it refuses an open for writing if the pipe has the stranger as owner and mode 0460,
+and the opener has `no_new_privs`. The first keeper that needs it pins it under `/sys/fs/bpf`, where it stays until the machine restarts.
+
+The only kernel at hand, Linux 7.3, answers `BPF_PROG_LOAD` for it with EPERM, although root asks and roam's other programs load. That refusal was taken as the machine's policy, and no other kind of hook was tried.
+A guard that has never run must not replace a mode that works, so it was taken out. **The case stays marked.** To go on, try that commit on a kernel that allows `fmod_ret`.

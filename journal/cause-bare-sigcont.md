@@ -33,3 +33,12 @@ Only a stop at every read and poll could hide that. Such a signal can also still
 A job's reads of `/proc` were amended only once it had spread or been held. Its first hidden mask now starts that too. **The cost** is a stop at each open for reading, some 100 µs, in a job with threads that never spreads.
 
 A reader outside the job wears no filter, and sees the kernel's text, with the tracer and the real mask. Only a mount over `/proc/PID` in the owner's namespace could change that.
+
+## Which of the rest can be cured
+By reading; nothing was built for these.
+
+| what is left | verdict |
+|---|---|
+| a FUSE server hears of the SIGCONT | **no cure while the thread is seized.** Linux wakes it inside the sender's `kill`, and it queues the interruption before it reaches any stop. Letting it go for the call would fail the calls that its filter shows, and lose it if the keeper died |
+| a signalfd finds an ignored signal | **no cure for a tracer alone.** The same `kill` queues the signal and makes the signalfd ready. A reader can be in an `epoll` set, a polled ring or another process's copy of that set, and so need make no call that could be stopped. A plain `read` could be amended, at a stop for each |
+| a short `MSG_PEEK` or last message, a registered timeout, a closed descriptor | curable, each by a repair of its own: repeat the peek unless `SO_PEEK_OFF` is set; shorten the message's header; follow `io_uring_register`; keep the file. **Open** |

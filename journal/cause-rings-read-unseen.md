@@ -1,6 +1,8 @@
-# Why a ring's read of `/proc/PID/stat` is not amended
+# Which of a ring's reads of `/proc/PID/stat` are amended
 
-`tests/cases/ring-read-time` stays marked. [An earlier entry](cause-time-that-home-lacks.md) shows that a polled ring cannot be amended, and leaves two doubts:
+[A plain read is](#the-cure-for-plain-reads), and `tests/cases/polled-ring-time` stays marked for the rest. The next three sections are from before that cure.
+
+[An earlier entry](cause-time-that-home-lacks.md) shows that a polled ring cannot be amended, and leaves two doubts:
 whether a narrow refusal would do, and whether a plain submission should be caught. This is reasoning only; nothing was built.
 
 ## No refusal is narrow enough
@@ -24,3 +26,14 @@ By reading; nothing was built. **It holds for a tracer.** A kernel worker fills 
 
 Two ways need no stop, and the argument does not rule them out. A mount over `/proc/PID/stat`, served by FUSE in a mount namespace of the job's, would give every reader the amended text; but the job would see that mount, and lose later mounts of its user's shell unless they propagate.
 And a BPF program on the completion could stop the readers, from Linux 6.13 on, though by reading that tracepoint is not ordered before a spinning reader's load. So there is no cure that changes nothing else. The case's own form is open, not impossible.
+
+## The cure for plain reads
+No thread has to be parked, and no layout copied. At the entry of `io_uring_enter`, the ring's `fdinfo` lists the queued requests. For a read of counters, the keeper fills the buffer as for a `pread`, and turns the request
+into an empty one that carries the result. The kernel posts that, and the request is put back at the call's exit (`home/src/trace/rings.rs`). `tests/cases/ring-read-time` submits one request three times, with and without following.
+
+**The cost** is a stop at each submission, for a process in a job that has spread, once it has kept such a file or a signalfd open.
+
+| still the kernel's text | why |
+|---|---|
+| a polled ring; a read that is linked behind another request | no stop precedes the result, as argued above |
+| a descriptor that the ring itself opened; a signalfd; registered files, buffers or rings; a read with flags; Linux before 6.10 | not built, and not impossible |

@@ -349,7 +349,8 @@ pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
     })
 }
 
-/// Worn as well in such a job by a process with descriptors that tell of CPU time. It stops the calls that read or duplicate one.
+/// Worn as well in such a job by a process with descriptors that tell of CPU time. It stops the calls that read or duplicate one,
+/// and those that submit to a ring.
 pub fn reads(descriptors: Range<u64>, stub: Range<u64>) -> Vec<Instruction> {
     let if_among =
         Decision::at_least(0, descriptors.start, Decision::at_least(0, descriptors.end, ALLOW, TRACE), ALLOW);
@@ -358,6 +359,7 @@ pub fn reads(descriptors: Range<u64>, stub: Range<u64>) -> Vec<Instruction> {
             _ if [__NR_read, __NR_pread64, __NR_readv, __NR_preadv, __NR_preadv2].contains(&nr) => if_among.clone(),
             _ if [__NR_dup, __NR_dup2, __NR_dup3].contains(&nr) => if_among.clone(),
             _ if nr == __NR_fcntl => Decision::when(is!(1: F_DUPFD, F_DUPFD_CLOEXEC), if_among.clone(), ALLOW),
+            _ if nr == __NR_io_uring_enter => Decision::when(is!(1: 0), ALLOW, TRACE),
             _ => ALLOW,
         };
         Decision::called_from(stub.clone(), ALLOW, decision)

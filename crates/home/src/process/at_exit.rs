@@ -6,6 +6,7 @@ use roam_abi::cpu::Registers;
 use roam_image::vectors::{self, ForeignFrame};
 use roam_os::tracee::Tracee;
 
+use crate::trace::rings::Answered;
 use crate::trace::substitution::Substitution;
 
 pub enum AtExit {
@@ -17,6 +18,8 @@ pub enum AtExit {
     Undo(Box<Substitution>),
     /// The flags that it gave to `mmap`, which the keeper has changed.
     RestoreFlags(u64),
+    /// The keeper has answered a request in the ring that it enters.
+    RestoreRequest(Box<Answered>),
     /// It is returning from a handler that began on another kind of CPU.
     RestoreVectors(ForeignFrame),
 }
@@ -55,6 +58,10 @@ impl Owed {
             AtExit::Stop | AtExit::CorrectUsage => Ok(()),
             AtExit::Undo(substitution) => substitution.undo(thread),
             AtExit::RestoreFlags(r10) => thread.set_registers(Registers { r10, ..thread.registers()? }),
+            AtExit::RestoreRequest(request) => {
+                request.undo(thread);
+                Ok(())
+            }
             AtExit::RestoreVectors(frame) => vectors::restore(thread, &frame.area),
         })
     }

@@ -11,6 +11,7 @@ pub mod kept_file;
 pub mod leaving;
 pub mod obstacles;
 pub mod privileges;
+pub mod rings;
 pub mod servers;
 pub mod signalfd;
 pub mod spare;

@@ -36,7 +36,7 @@ pub struct AddedFilters {
     /// It may have a signalfd for SIGCHLD, or for the signal of a CPU timer.
     pub has_signalfd: bool,
     /// It may have a file under /proc open that shows counters, and is not followed for it.
-    keeps_view: bool,
+    pub keeps_view: bool,
     /// The start and the end of the descriptors whose reads it shows for those two reasons.
     shown_reads: Option<[u64; 2]>,
     /// Set while those are known to be enough.

@@ -15,6 +15,7 @@ pub mod masks;
 mod parking;
 pub mod reaping;
 pub mod recipients;
+mod rings;
 mod shields;
 mod strict_mode;
 pub mod views;
@@ -105,6 +106,7 @@ impl Process {
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
+                self.answer_ring_reads(tid).await?;
                 if self.is_followed_for_masks(tid) {
                     let registers = self.thread(tid)?.tracee.registers()?;
                     self.show_own_mask(tid, registers.orig_rax, &registers.args())?;

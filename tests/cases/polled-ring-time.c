@@ -1,0 +1,2 @@
+#define POLLED 1
+#include "ring-read-time.c"
