@@ -67,3 +67,26 @@ The cause of that hang was not found.
 
 **Second reading of the gap for pools**, with nothing built. It is real, and likely curable. A program of the keeper's now runs [inside the sender's `kill`](cause-unseen-senders.md). If it counted each process's SIGINTs, home could read that count before it accepts a take,
 and the sender's post cannot come before it.
+
+## The hangs that were left
+Workers were made to report whether they held a lock as they died, and the keeper's trace was kept for each that hung its pool. All had died in the `with` of the *results'* lock, in two ways:
+
+| way | now |
+|---|---|
+| A guest that had last seen the semaphore empty was let take it, since its value was known. If it then succeeded, that was news, so the signal came with the lock | such a take yields, like any whose success would tell something |
+| A worker at home had the signal pending, and was woken for the lock before it got a core. That is Python's own moment, but beside guests the lock is far more often contended | it yields too, in its stop for the signal: for a second, or until another signal comes |
+
+| Ctrl-C after a second; four labs on five cores | rounds that hung |
+|---|---|
+| eight workers with tasks of 50 ms, 1 ms away, before | 7 of 69: five at home and two away |
+| the same, after | 0 of 82 |
+| the job of `ctrl-c-hangs-pool` **without roam**, beside those | 5 of 7 |
+
+The last row is a hazard for that case. It ran the job without roam before each round, and broke if that hung twice. So those runs are gone. The rounds under roam are as they were, with one try each.
+
+## The gap that is left
+The guess was that a native run has it too, since a signal reaches a running thread only with an interrupt. A sender made `kill` and then `sem_post` while its recipient spun on `sem_trywait`, on another core.
+The handler came first in all of 100,000 rounds. So it is a wrong answer.
+
+A count of signals would not close it by itself. Home would know that the signal came first, which it knows today, but not whether the sender had the lock then. It would have to put the signal before every take,
+and Python then dies with its lock as often as it is at that, which `ctrl-c-busy-lock` forbids. A cure has to note the values of the recipient's semaphores inside the sender's `kill`. That was not built.

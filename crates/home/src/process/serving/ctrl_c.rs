@@ -24,7 +24,7 @@ use crate::calls::slot::{PostedCall, Progress, Slot};
 use crate::process::Process;
 use crate::process::stops::recipients;
 use crate::record::Mail;
-use crate::trace::disposition::Action;
+use crate::trace::disposition::{Action, Disposition};
 
 /// The pause after which the runner is asked. It wants the body to have computed for 2 ms.
 const SHORT_PAUSE: Duration = Duration::from_millis(3);
@@ -70,16 +70,21 @@ fn may_overtake(packet: &Packet, known: &KnownWords, result: i64) -> bool {
     }
 }
 
-/// Whether it is a step of taking a semaphore.
-fn is_locking(packet: &Packet) -> bool {
-    let is_sleep = packet.nr() == libc::SYS_futex as u64
-        && packet.args()[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT_BITSET;
-    is_sleep || packet.as_take().is_some() || packet.as_change().is_some_and(|change| change.add == semaphore::WAITER)
+/// Whether it is the call in which glibc waits for a semaphore.
+fn is_sleep(nr: u64, args: &[u64; 6]) -> bool {
+    nr == libc::SYS_futex as u64 && args[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT_BITSET
 }
 
-/// Whether it is such a step, and the signal would come with its result.
+/// Whether it is a step of taking a semaphore.
+fn is_locking(packet: &Packet) -> bool {
+    is_sleep(packet.nr(), packet.args())
+        || packet.as_take().is_some()
+        || packet.as_change().is_some_and(|change| change.add == semaphore::WAITER)
+}
+
+/// Whether it is such a step, and the signal would come with its success.
 fn is_locking_blindly(packet: &Packet, known: &KnownWords) -> bool {
-    is_locking(packet) && (packet.nr() != TAKE_CALL || known.value(packet.args()[0]).is_none())
+    is_locking(packet) && (packet.nr() != TAKE_CALL || known.value(packet.args()[0]).unwrap_or(0) == 0)
 }
 
 #[derive(Clone, Copy)]
@@ -252,6 +257,27 @@ impl Process {
         };
         yielding.call = Some((body.epoch, call));
         Ok(None)
+    }
+
+    /// For a native thread that has stopped for a SIGINT. Beside guests it often waits for the lock, and may just have been woken for that.
+    pub async fn yield_at_home(&mut self, tid: Pid) -> io::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let registers = tracee.registers()?;
+        let is_woken = registers.result() == 0 && is_sleep(registers.orig_rax, &registers.args());
+        let is_awaited = |region: &Region| region.range.start == registers.rdi && is_semaphore(region);
+        if is_woken
+            && self.threads.len() == 1
+            && self.job.has_spread.get()
+            && self.is_ctrl_c(&tracee.signal_info()?)
+            && Disposition::of(&tracee, libc::SIGINT)?.action == Action::Handle
+            && maps::list(tid.0)?.iter().any(is_awaited)
+        {
+            let until = Instant::now() + LONGEST_DELAY;
+            while Instant::now() < until && !tracee.is_dying() && tracee.pending_signals()? & !tracee.mask()? == 0 {
+                tokio::time::sleep(LONG_PAUSE).await;
+            }
+        }
+        Ok(())
     }
 
     /// For a call that has this result. Returns true if that has to wait, so as to travel with the signal.

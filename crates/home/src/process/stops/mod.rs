@@ -93,6 +93,10 @@ impl Process {
             Status::Signal(signal) if thread.slot.is_some() => self.on_deputy_signal(tid, signal).await,
             Status::Signal(libc::SIGSEGV) if self.is_at_cpuid(tid) => self.on_cpuid(tid).await,
             Status::Signal(libc::SIGSYS) if leak_checks::is_refused_clone(&thread.tracee)? => self.clone_traced(tid),
+            Status::Signal(libc::SIGINT) => {
+                Box::pin(self.yield_at_home(tid)).await?;
+                self.on_signal(tid, libc::SIGINT)
+            }
             Status::Signal(signal) => self.on_signal(tid, signal),
             Status::Seccomp => match thread.tracee.filter_data()? {
                 filter::OWN_STOP => self.on_watched_call(tid).await,
