@@ -16,3 +16,17 @@ The line on the terminal now names the host that is waited for, and points to `r
 
 ## Cost
 Such a process is not kept for a larger node that might be added later.
+
+## The same wait, after a stale report
+The case later failed in 6 of 24 runs, and twice running in the whole suite. Home learns a guest's size from its host's reports. The program grows to 500 MB in a third of a second,
+and if its host is lost before the next report, the replay is given room for less. It then got room at home, grew to 399 MB, and was paused there for good: nothing searched again with the size that it had shown.
+Crashing the host as soon as the program says "ready" showed that in one run of three.
+
+| option | verdict |
+|---|---|
+| send the size with each call | a read of `/proc` on the path of every call |
+| search again while the paused body stays | it holds the room itself, so home's refusal never looks hopeless |
+| begin again with a quarter more, as placement asks for a paused guest | a process of 410 MB would end although a node has 450 |
+| **begin again after 3 s, with a sixteenth more** | each round either gets further or comes nearer to hopeless |
+
+With the host crashed at once, 14 runs of 14 now end within 28 s, seven of them after a second search.

@@ -29,6 +29,8 @@ const HOPELESS_WAIT: Duration = Duration::from_secs(20);
 const SPEEDS: (f32, f32) = (0.1, 0.8);
 /// The node that is wanted may have yet to free the memory of the last try.
 const WANTED_TRIES: u32 = 4;
+/// A host that can make room for a paused replay does so within this.
+const ROOM_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What has been learnt about nodes since the loss.
 #[derive(Clone)]
@@ -155,6 +157,17 @@ impl Search {
             }
             sleep(pause).await;
             pause = (2 * pause).min(LONGEST_PAUSES.0);
+        }
+    }
+}
+
+/// Returns when the replay has been paused for lack of memory for longer than it pays to wait.
+pub async fn await_lack_of_room(record: &Record) {
+    let mut last_run = Instant::now();
+    while last_run.elapsed() < ROOM_PATIENCE {
+        sleep(ROOM_PATIENCE / 3).await;
+        if !record.live().is_some_and(|body| body.report.get().is_paused) {
+            last_run = Instant::now();
         }
     }
 }

@@ -206,6 +206,10 @@ impl Process {
             Mail::Move(order) if self.placing.is_stale(&order) => Ok(()),
             Mail::Move(order) => Box::pin(self.obey(order)).await,
             Mail::Replay(to) => Box::pin(self.begin_replay(to)).await,
+            Mail::ReplayLacksRoom(epoch) => {
+                self.replay_with_more_room(epoch);
+                Ok(())
+            }
             Mail::Stored(epoch, stored) => {
                 self.on_stored(epoch, stored);
                 Ok(())

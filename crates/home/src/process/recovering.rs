@@ -14,7 +14,7 @@ use roam_protocol::image::{Image, Limits};
 use roam_protocol::link::{FILE_HAS_CHANGED, News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
 use roam_protocol::replay::{Manner, ReplayPlan};
-use roam_protocol::{NodeId, Pid};
+use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Process;
@@ -26,7 +26,7 @@ use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost, StoredPages};
 use crate::memory::Snapshot;
 use crate::placement::outage::{self, Strikes};
-use crate::placement::replay::Search;
+use crate::placement::replay::{Search, await_lack_of_room};
 use crate::record::{Mail, Record};
 use crate::recovery::{Log, Reader};
 
@@ -282,6 +282,18 @@ impl Process {
         }
     }
 
+    /// The lost body may have grown since its last report, so the replay can need more room than was asked for.
+    pub fn replay_with_more_room(&mut self, epoch: Epoch) {
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
+        let Some(body) = self.record.live().filter(|body| body.epoch == epoch) else { return };
+        if matches!(attempt.stage, Stage::Replaying(_)) {
+            start.peak_bytes = start.replay_bytes(&self.record).saturating_add(self.record.resident_bytes() / 16);
+            body.order(Order::End(self.pid));
+            attempt.search.avoid(body.node().clone());
+            attempt.stage = Stage::Ending;
+        }
+    }
+
     pub async fn begin_replay(&mut self, to: anyhow::Result<ReservedHost>) -> anyhow::Result<()> {
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &self.recovery else { return Ok(()) };
         match to {
@@ -334,6 +346,11 @@ impl Process {
                 record.post(Mail::Replay(Ok(search.leave_home(&job, &record, logged_ns, bytes).await)));
             });
         }
+        let (record, epoch) = (self.record.clone(), new.epoch);
+        attempt.seeking.spawn_local(async move {
+            await_lack_of_room(&record).await;
+            record.post(Mail::ReplayLacksRoom(epoch));
+        });
         self.record.copies.borrow_mut().replace_lost(new);
         self.record.facts.borrow_mut().why = Some(format!("it was recovered there after the loss of {}", attempt.lost));
         self.threads.slots().for_each(|slot| slot.told_stopped = false);

@@ -101,6 +101,8 @@ pub enum Mail {
     Doomed(Pid, i32),
     /// The search for a host on which to replay it has ended.
     Replay(anyhow::Result<ReservedHost>),
+    /// The body of its replay has waited for memory for too long.
+    ReplayLacksRoom(Epoch),
     /// The copies of this later image have been made.
     Stored(Epoch, anyhow::Result<StoredPages>),
 }
