@@ -42,13 +42,13 @@ static void *leave(void *flags) {
 int main(int count, char **words) {
     if (count > 1) return check(atoi(words[1])) != 0;
     program = words[0];
-    int kinds[] = {0, SS_DISABLE, AUTO_DISARM, 0};
-    for (int i = 0; i < 4; i++) {
+    int kinds[] = {0, SS_DISABLE, AUTO_DISARM, SS_ONSTACK, 0};
+    for (int i = 0; i < 5; i++) {
         if (sigaltstack(&(stack_t){.ss_sp = room, .ss_flags = kinds[i], .ss_size = sizeof room}, NULL)) return 2;
         leave(&kinds[i]);
     }
     // A new thread's is disabled.
     pthread_t thread;
     if (pthread_create(&thread, NULL, leave, &kinds[1]) || pthread_join(thread, NULL)) return 2;
-    puts("ten programs found the flags that they had been left");
+    puts("twelve programs found the flags that they had been left");
 }

@@ -2,17 +2,21 @@
 //!
 //! An exec clears the address and the size, and keeps the flags. No call leads to such a state, and a query shows it as
 //! disabled. But a call that would change nothing succeeds in it, and a signal's frame has the stored flags.
+//! Only a frame shows that a stack was set with the flag `SS_ONSTACK`.
 
 use std::io;
 
-use roam_os::tracee::Tracee;
+use roam_abi::cpu::{Registers, frame, signal_bit};
+use roam_os::tracee::{Status, Tracee};
+use roam_stub::code;
+use roam_stub::layout::SCRIPT;
 
-use crate::script::{Asked, Results, Script};
+use crate::script::{self, Asked, Results, Script};
 
 /// A `stack_t`: the address, the flags and the size.
 pub type Stack = [u64; 3];
 
-/// What nearly every program begins with, and every body. A thread keeps it only by never being given another.
+/// What an exec leaves of a plain stack, and every body begins with. A thread keeps it only by never being given another.
 pub const EMPTY: Stack = [0; 3];
 pub const DISABLED: Stack = [0, libc::SS_DISABLE as u64, 0];
 
@@ -37,6 +41,7 @@ impl Question {
         Self { shown, tries }
     }
 
+    /// `complete` has to follow.
     pub fn answer(&self, results: &Results) -> Stack {
         let same = self.tries.iter().position(|asked| results.result(*asked) == 0);
         same.map_or_else(|| results.words(self.shown), |at| LEFT_BY_EXEC[at])
@@ -47,7 +52,59 @@ impl Question {
 pub async fn of(thread: &Tracee) -> io::Result<Stack> {
     let mut script = Script::default();
     let question = Question::ask(&mut script);
-    Ok(question.answer(&script.run(thread).await?))
+    complete(thread, question.answer(&script.run(thread).await?)).await
+}
+
+pub fn is_set([.., size]: Stack) -> bool {
+    size != 0
+}
+
+/// Adds what no call shows. If SIGTRAP is ignored, one that is pending for any thread of the process is lost.
+pub async fn complete(thread: &Tracee, shown: Stack) -> io::Result<Stack> {
+    const SA_RESTORER: u64 = 0x0400_0000;
+    if !is_set(shown) {
+        return Ok(shown);
+    }
+    let mut script = Script::default();
+    let (action, former) = (script.data(&[code::halt(), SA_RESTORER, code::halt(), u64::MAX]), script.room(4));
+    script.call(libc::SYS_rt_sigaction, &[libc::SIGTRAP as u64, action, former, 8]);
+    let former: [u64; 4] = script.run(thread).await?.words(former);
+
+    let vectors = thread.vector_state()?;
+    let flags = script::borrow(thread, async |own| flags_in_frame(thread, own).await).await;
+    let stored = flags.map(|flags| [shown[0], flags, shown[2]]);
+
+    // The start of a handler resets the vector registers, and disarms the stack.
+    let mut script = Script::default();
+    let former = script.data(&former);
+    script.call(libc::SYS_rt_sigaction, &[libc::SIGTRAP as u64, former, 0, 8]);
+    stored.iter().for_each(|stack| restore(&mut script, *stack));
+    script.run(thread).await?;
+    thread.set_vector_state(&vectors)?;
+    stored
+}
+
+/// Has the thread enter its handler for the SIGTRAP of a single step.
+async fn flags_in_frame(thread: &Tracee, own: Registers) -> io::Result<u64> {
+    const STACK_FLAGS: u64 = frame::CONTEXT + 24;
+    let mut passed = 0;
+    thread.set_real_mask(!signal_bit(libc::SIGTRAP))?;
+    while passed != libc::SIGTRAP {
+        thread.set_registers(Registers { rsp: SCRIPT.end, ..own.at(code::halt()) })?;
+        thread.step(passed)?;
+        passed = if let Status::Signal(signal) = thread.stop().await? { signal } else { 0 };
+    }
+    let is_steps = thread.signal_info()?.is_fault();
+    if !is_steps {
+        // That puts it back into its queue.
+        thread.set_real_mask(u64::MAX)?;
+    }
+    thread.resume_to_trap(libc::SIGTRAP)?;
+    thread.stop().await?;
+    if !is_steps {
+        return Err(io::Error::other("it has a signal stack and a pending SIGTRAP"));
+    }
+    thread.read_words(thread.registers()?.rsp + STACK_FLAGS).map(|[flags]| flags as u32 as u64)
 }
 
 pub fn can_travel(stack: Stack) -> bool {

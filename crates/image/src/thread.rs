@@ -20,10 +20,11 @@ const RSEQ_SECTION: u64 = 8;
 pub async fn capture(thread: &Tracee, tid: Pid, mut script: Script) -> io::Result<(ThreadImage, Results)> {
     let image = ask(&mut script);
     let results = script.run(thread).await?;
-    Ok((image(thread, tid, &results)?, results))
+    let image = image(thread, tid, &results)?;
+    Ok((ThreadImage { signal_stack: signal_stack::complete(thread, image.signal_stack).await?, ..image }, results))
 }
 
-/// The same for a script that the caller runs. Returns what makes the image from its results.
+/// The same for a script that the caller runs. Returns what makes the image from its results, whose signal stack is yet to be completed.
 pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Result<ThreadImage> + use<> {
     let (stack, robust, clear) = (signal_stack::Question::ask(script), script.room(2), script.room(1));
     script.call(libc::SYS_get_robust_list, &[0, robust, robust + 8]);

@@ -36,6 +36,10 @@ fn set_ignored(signal: i32, ignored: bool) -> bool {
 /// Becomes `command`, which gets SIGPIPE and the standard descriptors as this process got them. Returns only on failure.
 pub fn exec(command: &mut Command) -> io::Error {
     let restore = || {
+        // Of the runtime's signal stack, an exec would leave a state with which a vfork has to be made at home.
+        let none = libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
+        // SAFETY: the kernel only reads `none`.
+        unsafe { libc::sigaltstack(&none, ptr::null_mut()) };
         set_ignored(libc::SIGPIPE, CALLER_IGNORED_SIGPIPE.load(Ordering::Relaxed));
         for (descriptor, _) in (0..).zip(&CALLER_CLOSED).filter(|(_, closed)| closed.load(Ordering::Relaxed)) {
             // SAFETY: the call takes no pointers, and the descriptor stays valid for as long as this program runs.

@@ -11,7 +11,7 @@ use roam_abi::table::{self, Duty, Route};
 use roam_image::cpu_timers::{self, Delays};
 use roam_image::memory::{self, overlaps, span};
 use roam_image::script::{self, Results, Script};
-use roam_image::{guard_regions, precopy, process, thread};
+use roam_image::{guard_regions, precopy, process, signal_stack, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
 use roam_os::overcommit::Policy;
@@ -160,8 +160,7 @@ impl Process {
             last_readings,
         };
         ensure!(guard_regions::can_travel(&image), "it has guard regions in a mapped file or in locked memory");
-        let can_travel = image.threads.iter().all(|thread| roam_image::signal_stack::can_travel(thread.signal_stack));
-        ensure!(can_travel, "it has inherited flags for its signal stack that no call can set");
+        self.complete_signal_stacks(&mut image.threads).await?;
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
         let whole = self.job.store.get().map(|_| (pages.ranges.clone(), pages.blank.clone()));
         if let Some(precopy) = &self.transit().precopy {
@@ -176,6 +175,22 @@ impl Process {
             self.transit().pages_to_save = Some(Memory { blank, ..Memory::new(pages.file.try_clone()?, own) });
         }
         Ok((image, pages))
+    }
+
+    async fn complete_signal_stacks(&mut self, threads: &mut [ThreadImage]) -> anyhow::Result<()> {
+        if threads.iter().any(|thread| signal_stack::is_set(thread.signal_stack)) {
+            for thread in self.threads.values() {
+                ensure!(thread.tracee.pending_signals()? & signal_bit(libc::SIGTRAP) == 0, "it has a pending SIGTRAP");
+            }
+        }
+        for ThreadImage { tid, signal_stack: stack, .. } in threads {
+            ensure!(
+                signal_stack::can_travel(*stack),
+                "it has inherited flags for its signal stack that no call can set"
+            );
+            *stack = signal_stack::complete(&self.thread(*tid)?.tracee, *stack).await?;
+        }
+        Ok(())
     }
 
     /// Runs one script in each thread, which also gives it its slot. Returns the process's usage too.

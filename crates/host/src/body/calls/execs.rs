@@ -15,15 +15,10 @@ impl Body {
     /// An exec keeps the flags of the thread's signal stack, so the deputy thread is given them first.
     pub(super) async fn on_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         self.park(tid).await?;
-        let mut stack = self.signal_stack_of(self.threads[&tid].tracee()).await?;
+        let stack = self.signal_stack_of(self.threads[&tid].tracee()).await?;
         // An empty one has been so since the last exec, and so has the deputy's.
         if stack == EMPTY {
             return self.send_exec(tid, nr, args).await;
-        }
-        // Unlike a real vfork child, one that is made here has not inherited its parent's.
-        let parent = self.threads.values().find(|thread| thread.vfork_child == Some(tid));
-        if let Some(parent) = parent.filter(|_| stack == signal_stack::DISABLED) {
-            stack = self.signal_stack_of(parent.tracee()).await?;
         }
         // A replay may begin between two tries, and has to make the same calls.
         let is_told = !self.log.is_on() && self.thread(tid)?.told_signal_stack == Some(stack);
@@ -35,7 +30,7 @@ impl Body {
         self.ask(tid, Request::Packet(packet), Then::Exec(stack))
     }
 
-    async fn signal_stack_of(&self, thread: &Tracee) -> anyhow::Result<signal_stack::Stack> {
+    pub(super) async fn signal_stack_of(&self, thread: &Tracee) -> anyhow::Result<signal_stack::Stack> {
         self.session.runner.watchdog.hurry_in(thread, async { Ok(signal_stack::of(thread).await?) }).await
     }
 
