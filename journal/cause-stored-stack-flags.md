@@ -1,6 +1,6 @@
 # A `sigaltstack` of all zeros differed after a move
 
-The [cure](#the-cure) is at the end. The sections before it say how things stood until then.
+The [cure](#the-cure) and [its last two parts](#the-last-two-details) are at the end. The sections before it say how things stood until then.
 
 ## The problem
 Linux stores flags of either 0 or `SS_DISABLE` for a thread without a signal stack, and shows `SS_DISABLE` for both. A `sigaltstack` of all zeros succeeds in the first state and gives ENOMEM in the second. A move leaves the second.
@@ -32,7 +32,7 @@ The third option was thought exact, and is not. A signal's frame shows the store
 
 `tests/cases/empty-signal-stack` now leaves three kinds of flags to new programs, by fork and by vfork, away and shuffled, and reads them by a call and from a frame.
 
-## What is still wrong
+## What was still wrong
 Found by reading, and not run. Both were wrong before too.
 - **A vfork child that is born away has a disabled signal stack until its exec**, where natively it has its parent's. Linux keeps the stack only under `CLONE_VFORK`, which neither a body nor a deputy can use, since its parent could not be stopped.
   The new program gets the parent's flags, unless the child has come home first. It also gets them if the child has disabled the stack itself, which cannot be told from its having done nothing.
@@ -41,3 +41,21 @@ Found by reading, and not run. Both were wrong before too.
 Neither is impossible to cure: a vfork could be made at home, at the price of the parent's return each time, and a capture could have a frame pushed to read the flags.
 
 **Second reading**, with nothing built: agreed. Both are open wrong answers with a known cure, and no limits.
+
+## The last two details
+`tests/programs/regressions/inherited-signal-stack.c` showed both, and now passes.
+
+**The flag `SS_ONSTACK`.** A capture of a thread that has a signal stack now reads the flags from a real frame. The thread gets a handler for SIGTRAP, makes one step, and is stopped at that handler's start (`image/src/signal_stack.rs`).
+Then its action, vector registers and stack are put back. That is four more stops for each such thread in a move, and none for the others. A process with a signal stack and a pending SIGTRAP stays where it is until that is taken.
+Stopping each `sigaltstack` instead would have been less code. But it costs every thread of Rust or Go two stops at home, and misses a handler that writes the flag into its own frame.
+
+**A vfork child** is given its parent's stack by a call. That leaves the state of zeros, which no call can set, and which nearly every program had, since `roam run` has the Rust runtime's stack when it execs.
+
+| option for a parent with zeros | verdict |
+|---|---|
+| A real vfork by a go-between, which is then killed | Not built. It would do on a host, but at home the parent would get the go-between's SIGCHLD |
+| Pretend zeros in calls, frames, forks and execs | Not built. Both tracers would need it, since the child can come home |
+| Make that vfork at home | **Chosen**, with `roam run` now disabling its own stack first. So a job begins as if a second thread had started it |
+
+**Cost.** A vfork away takes one more stop on its host, and its exec one round trip less. An exec after a fork away takes one round trip more.
+A program that was started, inside the job, by one that had a signal stack, such as `uv` or `cargo`, comes home for each vfork. None of these was timed.

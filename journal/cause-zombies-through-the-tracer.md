@@ -53,3 +53,14 @@ A thread other than the first needs that stop only for a fork in which it is kil
 Nothing showed the signal any more, so the child did not get it. Such a birth is now left to the exit stop, which has the status.
 That was not all. In runs of 80 rounds on two cores a child survived in 6 of 67 before, and still in 1 of 73. With the log at `trace` it did not show. So a child whose maker is dying now also gets
 the signal with which any thread of that process was last resumed, and then none survived in 228 runs. Which race that closed is not known. No stray was adopted in those runs.
+
+## Why the early pidfd stays
+By reading; the race has not been seen to happen.
+
+Linux makes a pidfd readable when the process becomes a zombie, traced or not, and lets only the tracer reap a traced one. So the two agree only if the tracer has let go before. It can do that only in a stop, and a thread with SIGKILL pending enters none.
+It cannot let go early either: without a tracer, each call that the filters show fails. And no request resumes a thread only if it is still in the stop that was seen.
+So the moment cannot be removed, and can only be hidden from a waiter, by stopping its wait until the keeper has reaped.
+
+- **A parent outside the job** wears no filter and has no tracer. There is no cure for it at user level.
+- **A parent inside the job** could be stopped at every wait that does not block, as is done under FUSE. That is a cure, and it was not built. Python's `multiprocessing` polls all its children whenever it starts another,
+  so a pool of 2,000 would stop two million times, which at 30 to 60 µs each is a minute or two. Stopping only those that have made a pidfd is the repair that was there before, and misses one from elsewhere.
