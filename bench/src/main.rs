@@ -11,6 +11,7 @@ mod cpu_time;
 mod crowd;
 mod demo;
 mod efficiency;
+mod event_cost;
 mod fanout;
 mod input;
 mod machine;
@@ -76,6 +77,8 @@ enum Part {
     Signals,
     /// 2,000 processes on 250 hosts that each make 5,000 mixed calls a second, and then more
     Mixed,
+    /// What an append and a signal cost home among 5,000 guests on 250 hosts, beside 200 on 10
+    EventCost,
     /// The memory of 2,000 held newborns
     Held,
     /// 20,000 processes, 4,800 of them away and calling: listing them, a crash of a host, and their end. --cpus is home's
@@ -224,6 +227,7 @@ fn main() -> Result<()> {
             Part::Budget => swamped::budget(&size)?,
             Part::Signals => signals::measure(&size)?,
             Part::Mixed => mixed::measure(&size)?,
+            Part::EventCost => event_cost::measure(&size)?,
             Part::Crowd => crowd::run(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::Births => births::programs(&size)?,

@@ -18,22 +18,22 @@ const FIRST_HERTZ: usize = 5;
 const NATIVE_HERTZ: usize = 2000;
 
 /// A job of `workloads/tickers.c`.
-struct Tickers<'a> {
+pub struct Tickers<'a> {
     lab: &'a Lab,
     job: Job,
-    pids: Vec<String>,
+    pub pids: Vec<String>,
 }
 
 /// Rates a second, and CPU time for each handler.
-struct Round {
-    handled: f64,
+pub struct Round {
+    pub handled: f64,
     steps: f64,
-    home_us: f64,
+    pub home_us: f64,
     hosts_us: f64,
 }
 
 impl<'a> Tickers<'a> {
-    fn new(lab: &'a Lab, job: Job) -> Self {
+    pub fn new(lab: &'a Lab, job: Job) -> Self {
         let pids = job.next_line().split(' ').map(str::to_owned).collect();
         Self { lab, job, pids }
     }
@@ -46,7 +46,7 @@ impl<'a> Tickers<'a> {
         mover.input(moves).limit(Duration::from_secs(600)).finish().ok();
     }
 
-    fn round(&self, count: usize, hertz: usize) -> Result<Round> {
+    pub fn round(&self, count: usize, hertz: usize) -> Result<Round> {
         check_interrupt()?;
         self.job.send(format!("{count} {ROUND_MS} {hertz}\n"));
         let [before, after] = ["begun", "ended"].map(|word| {
@@ -69,14 +69,14 @@ impl<'a> Tickers<'a> {
         Ok(())
     }
 
-    fn finish(self) {
+    pub fn finish(self) {
         self.job.close_input();
         self.job.wait().ok();
     }
 }
 
 pub fn measure(size: &Size) -> Result<()> {
-    let home_cores = (machine::cores() / 3).clamp(1, 8);
+    let home_cores = size.cpus.unwrap_or((machine::cores() / 3).clamp(1, 8));
     let hosts = size.nodes.unwrap_or((machine::cores() - home_cores).clamp(1, 22));
     let processes = size.processes.unwrap_or(2000).max(MANY);
     println!("signals: timers of guests on {hosts} hosts, home with {home_cores} cores; lab, {} links", size.link);
