@@ -1,4 +1,4 @@
-//! `roam kill` and `roam wait`, which act on a whole job.
+//! `roam kill`, `roam set` and `roam wait`, which act on a whole job.
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -21,6 +21,17 @@ pub fn parse_signal(text: &str) -> Result<i32, String> {
         || (1..).zip(SIGNALS.split(' ')).find(|(_, known)| *known == name.strip_prefix("SIG").unwrap_or(&name));
     let number = text.parse().ok().or_else(|| Some(by_name()?.0));
     number.ok_or_else(|| "it is not a signal like TERM or 15; `kill -l` lists those that there are".to_owned())
+}
+
+#[derive(Clone, Copy)]
+pub struct MaxCores(pub Option<u32>);
+
+pub fn parse_max_cores(text: &str) -> Result<MaxCores, String> {
+    match text.parse() {
+        _ if text == "all" => Ok(MaxCores(None)),
+        Ok(most @ 1..) => Ok(MaxCores(Some(most))),
+        _ => Err("give a number from 1 up, or `all`".to_owned()),
+    }
 }
 
 /// A job outlives the daemon, and so does the wait for it.

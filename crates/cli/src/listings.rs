@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, bail};
 use jiff::tz::TimeZone;
+use roam_protocol::limits::LimitRow;
 use roam_protocol::listing::{
     Event, GuestRow, JobRow, MoveRow, NodeRow, NodeState, ProcessRow, printable, quoted, seconds,
 };
@@ -63,6 +64,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         Reply::Guests(rows) => line(out, &rows),
         Reply::Nodes(rows) => line(out, &rows),
         Reply::Moved(row) => line(out, &row),
+        Reply::Limit(row) => line(out, &row),
         Reply::Why(reason) => line(out, &serde_json::json!({ "reason": reason })),
         Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
         Reply::Seized { .. }
@@ -88,6 +90,7 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
                 "moved {pid} from {from} to {to} in {total_ms:.1} ms: frozen for {frozen_ms:.1} ms, {sent} sent"
             )
         }
+        Reply::Limit(row) => limit(out, row),
         Reply::Why(reason) => writeln!(out, "{}", printable(&reason)),
         Reply::Events(events) => {
             let zone = TimeZone::system();
@@ -100,6 +103,14 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         | Reply::Overview(_)
         | Reply::Timeline(_) => Ok(()),
     }
+}
+
+fn limit(out: &mut impl Write, LimitRow { job, cores, limit, pinned, advice }: LimitRow) -> io::Result<()> {
+    writeln!(out, "Job {job} gets {cores:.1} cores. Limit: {}.\n{}", word(&limit), printable(&advice))?;
+    if pinned.is_empty() {
+        return Ok(());
+    }
+    table::print(out, [">PINNED", "BECAUSE"], pinned.into_iter().map(|(reason, count)| [count.to_string(), reason]))
 }
 
 fn processes(out: &mut impl Write, rows: Vec<ProcessRow>) -> io::Result<()> {
@@ -125,6 +136,8 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>, names_homes: bool) -> io::Resul
         ">MOVES",
         ">CPU",
         ">AWAY",
+        ">SENT",
+        ">RECEIVED",
         ">TIME",
         ">LEFT",
         "COMMAND",
@@ -136,7 +149,7 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>, names_homes: bool) -> io::Resul
         let job = row.home.iter().filter(|_| names_homes).fold(job, |job, home| format!("{home}:{job}"));
         let started = table::local_time(row.started, &zone).strftime("%b %d %R").to_string();
         let state = match row.status {
-            None if row.running => "running".to_owned(),
+            None if row.running => word(&row.state),
             None => "unknown".to_owned(),
             Some(0) => "ended".to_owned(),
             Some(status) => format!("exit {status}"),
@@ -144,7 +157,25 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>, names_homes: bool) -> io::Resul
         let (cpu, away) = (seconds(row.cpu_seconds), seconds(row.cpu_seconds_away));
         let (time, left) =
             (seconds(row.progress.seconds), if row.running { table::time_left(&row) } else { "-".into() });
-        [job, row.user, started, state, processes, finished, lost, recovered, moves, cpu, away, time, left, row.command]
+        let [sent, received] = [row.bytes_sent, row.bytes_received].map(bytes);
+        [
+            job,
+            row.user,
+            started,
+            state,
+            processes,
+            finished,
+            lost,
+            recovered,
+            moves,
+            cpu,
+            away,
+            sent,
+            received,
+            time,
+            left,
+            row.command,
+        ]
     };
     table::print(out, headings, rows.into_iter().map(cells))
 }

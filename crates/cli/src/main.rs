@@ -60,6 +60,14 @@ enum Command {
         /// A number from `roam jobs`
         job: u64,
     },
+    /// Change a running job's options
+    Set {
+        /// A number from `roam jobs`
+        job: u64,
+        /// The most cores that the job takes, or `all`
+        #[arg(long, value_name = "N", value_parser = control::parse_max_cores)]
+        max_cores: control::MaxCores,
+    },
     /// Move a process now, and wait until it has arrived
     Move {
         pid: i32,
@@ -68,9 +76,13 @@ enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Say why a process is where it is, what holds or slows it, or how it was lost
+    /// Say why a process is where it is, what holds or slows it, or how it was lost; or what limits a job
     Why {
-        pid: i32,
+        #[arg(required_unless_present = "job")]
+        pid: Option<i32>,
+        /// Watch this job, or your latest, for a second, and say what limits it and what to do
+        #[arg(long, conflicts_with = "pid")]
+        job: Option<Option<u64>>,
         #[command(flatten)]
         format: Format,
     },
@@ -179,7 +191,9 @@ fn carry_out(command: Command) -> Result<ExitCode> {
             let destination = if node == "home" { Destination::Home } else { Destination::Node(NodeId(node)) };
             listings::print(Request::Move(Pid(pid), destination), format.json)?;
         }
-        Command::Why { pid, format } => listings::print(Request::Why(Pid(pid)), format.json)?,
+        Command::Why { pid: Some(pid), format, .. } => listings::print(Request::Why(Pid(pid)), format.json)?,
+        Command::Why { job, format, .. } => listings::print(Request::Limit(job.flatten()), format.json)?,
+        Command::Set { job, max_cores } => listings::print(Request::SetMaxCores { job, most: max_cores.0 }, false)?,
         Command::Events { lost: true, format, .. } => listings::print(Request::Losses, format.json)?,
         Command::Events { follow, format, .. } => listings::print(Request::Events { follow }, format.json)?,
         Command::Trace(trace) => trace.write()?,

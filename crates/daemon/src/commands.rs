@@ -101,7 +101,9 @@ impl Daemon {
         };
         let reply = match request {
             Request::Events { .. } => Ok(caller.list(self.history.borrow().events())),
-            Request::Losses => Ok(caller.list(self.history.borrow().losses())),
+            Request::Losses => Ok(caller.list(self.history.borrow().lost_and_unfinished().into_iter())),
+            Request::Limit(job) => self.limit(caller, job).await.map(Reply::Limit),
+            Request::SetMaxCores { job, most } => self.set_max_cores(caller, job, most).await.map(|()| Reply::Done),
             Request::Overview { everyone, first } => Ok(Reply::Overview(self.overview(caller, everyone, first).await)),
             Request::Timeline(job) => self.timeline(caller, job).await.map(Reply::Timeline),
             Request::Run { command, options } => self.run(caller, &claim, command, options).await,
@@ -213,6 +215,27 @@ impl Daemon {
         let rows: BTreeMap<_, _> =
             keepers.rows().chain(history.jobs()).map(|(uid, row)| (row.job, (uid, row.clone()))).collect();
         rows.into_values().collect()
+    }
+
+    async fn set_max_cores(&self, caller: Caller, job: u64, most: Option<u32>) -> Result<(), String> {
+        self.own_job(caller, Some(job), "change")?;
+        if most == Some(0) {
+            return Err("a job needs at least one core; `roam kill --signal STOP` stops it".into());
+        }
+        match self.ask_job(job, Question::SetMaxCores(most)).await {
+            // This renews its row, by which a `roam run` inside the job is judged.
+            Some(Answer::MaxCoresSet(true)) => {
+                self.ask_job(job, Question::Job).await;
+                Ok(())
+            }
+            Some(_) => Err(format!(
+                "job {job} keeps to no limit, since `--on`, `--shuffle` or this node's setting `manual` places its processes"
+            )),
+            None if self.find_job(job)?.1.running => {
+                Err(format!("the keeper of job {job} has not answered; try again"))
+            }
+            None => Err(format!("job {job} has ended; `roam jobs` shows those that are running")),
+        }
     }
 
     async fn move_process(

@@ -105,13 +105,15 @@ impl Daemon {
                 let job = row.job;
                 let look = move |state: &Path| match job_files::open(state, job) {
                     Ok(file) if job_files::has_keeper(&file) => None,
-                    file => file.ok().and_then(job_files::read).or_else(|| {
-                        Some(SavedJob { user, row: job_files::without_keeper(row), losses: Vec::new(), bytes: 0 })
+                    file => file.ok().and_then(|file| job_files::read(state, file)).or_else(|| {
+                        let (losses, unfinished) = Default::default();
+                        Some(SavedJob { user, row: job_files::without_keeper(row), losses, unfinished, bytes: 0 })
                     }),
                 };
                 let is_unheard = || self.history.borrow().unheard().any(|(_, row)| row.job == job);
                 if let Some(saved) = self.state.on_disk(look).await.flatten().filter(|_| is_unheard()) {
                     saved.losses.into_iter().for_each(|loss| self.history.borrow_mut().keep(user, loss));
+                    self.history.borrow_mut().keep_unfinished(user, saved.unfinished);
                     self.finish_job(user, saved.row, Some(saved.bytes));
                 }
             }

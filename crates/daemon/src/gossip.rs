@@ -280,6 +280,7 @@ impl Daemon {
     }
 
     fn receive(self: &Rc<Self>, source: SocketAddr, plain: &[u8]) {
+        self.note_gossip();
         match postcard::from_bytes(plain).ok() {
             Some(Datagram::Records(entries)) => self.receive_records(source, entries),
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() && self.may_call(hints.from.address) => {

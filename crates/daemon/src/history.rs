@@ -27,6 +27,8 @@ pub struct History {
     pub totals: Totals,
     events: FairLog<Event>,
     losses: FairLog<Event>,
+    /// The processes that died with their keeper or their home.
+    unfinished: FairLog<Event>,
     finished: FairLog<JobRow>,
     /// Jobs whose keepers outlived the daemon before, and have not come to this one.
     unheard: BTreeMap<u64, (User, JobRow)>,
@@ -40,6 +42,7 @@ impl Default for History {
             totals: Totals::default(),
             events: FairLog::new(EVENT_LIMIT),
             losses: FairLog::new(LOSS_LIMIT),
+            unfinished: FairLog::new(LOSS_LIMIT),
             finished: FairLog::new(FILE_LIMIT_BYTES),
             unheard: BTreeMap::new(),
             followers: None,
@@ -75,12 +78,20 @@ impl History {
         self.events.push(user, event, size);
     }
 
+    pub fn keep_unfinished(&mut self, user: User, events: Vec<Event>) {
+        for event in events {
+            let size = 1 + event.text_bytes() / TEXT_BYTES;
+            self.unfinished.push(user, event, size);
+        }
+    }
+
     /// Takes over what an earlier daemon knew. Returns the jobs that are forgotten to make room.
     pub fn restore(&mut self, mut jobs: Vec<SavedJob>) -> Vec<u64> {
         let losses = jobs.iter_mut().flat_map(|job| job.losses.drain(..).map(|loss| (job.user, loss)));
         let mut losses: Vec<_> = losses.collect();
         losses.sort_by(|(_, one), (_, other)| one.time.total_cmp(&other.time));
         losses.into_iter().for_each(|(user, loss)| self.keep(user, loss));
+        jobs.iter_mut().for_each(|job| self.keep_unfinished(job.user, std::mem::take(&mut job.unfinished)));
         jobs.into_iter().flat_map(|SavedJob { user, row, bytes, .. }| self.keep_job(user, row, bytes)).collect()
     }
 
@@ -90,6 +101,13 @@ impl History {
 
     pub fn losses(&self) -> impl DoubleEndedIterator<Item = (u32, &Event)> {
         self.losses.iter()
+    }
+
+    /// The oldest first.
+    pub fn lost_and_unfinished(&self) -> Vec<(u32, &Event)> {
+        let mut all = Vec::from_iter(self.losses.iter().chain(self.unfinished.iter()));
+        all.sort_by(|(_, one), (_, other)| one.time.total_cmp(&other.time));
+        all
     }
 
     /// Every event from now on.

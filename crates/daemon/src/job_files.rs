@@ -8,10 +8,11 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 
 use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
-use roam_protocol::listing::{Event, JobRow};
+use roam_protocol::listing::{Event, JobRow, JobState};
 use roam_protocol::timeline::Timeline;
 
 use crate::fair_log::User;
+use crate::rolls;
 
 const FOLDER: &str = "jobs";
 /// The mode of a file whose job's end could not be written, as where room cannot be reserved. A mode needs no room.
@@ -23,6 +24,7 @@ pub struct SavedJob {
     /// It says that the job is running only if its keeper lives.
     pub row: JobRow,
     pub losses: Vec<Event>,
+    pub unfinished: Vec<Event>,
     pub bytes: u64,
 }
 
@@ -44,6 +46,15 @@ fn boot_id() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
+/// For a job whose keeper has died. Its end follows.
+pub fn add_unfinished(state: &Path, job: u64, events: Vec<Event>) -> io::Result<()> {
+    let mut text = Vec::new();
+    events.into_iter().try_for_each(|event| append(&mut text, Entry::Unfinished(event)))?;
+    let mut file = File::options().append(true).open(path(state, job))?;
+    roam_os::disk::reserve_after_end(&file, text.len() as u64 + ROOM_FOR_END_BYTES)?;
+    file.write_all(&text)
+}
+
 /// For a job whose keeper could not write its end.
 pub fn close(state: &Path, row: JobRow) {
     let (job, path) = (row.job, path(state, row.job));
@@ -54,11 +65,12 @@ pub fn close(state: &Path, row: JobRow) {
     }
 }
 
-fn append(mut file: &File, entry: Entry) -> io::Result<()> {
+fn append(mut file: impl Write, entry: Entry) -> io::Result<()> {
     file.write_all(format!("\n{}", serde_json::to_string(&entry)?).as_bytes())
 }
 
 pub fn remove(state: &Path, job: u64) {
+    rolls::remove(state, job);
     let _ = fs::remove_file(path(state, job));
 }
 
@@ -76,7 +88,7 @@ pub fn read_all(state: &Path) -> Vec<SavedJob> {
     let mut jobs: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
     jobs.sort_unstable();
     let read_or_remove = |job| {
-        let saved = read(open(state, job).ok()?).filter(|saved| saved.row.job == job);
+        let saved = read(state, open(state, job).ok()?).filter(|saved| saved.row.job == job);
         if saved.is_none() {
             remove(state, job);
         }
@@ -85,31 +97,38 @@ pub fn read_all(state: &Path) -> Vec<SavedJob> {
     jobs.into_iter().filter_map(read_or_remove).collect()
 }
 
-pub fn read(file: File) -> Option<SavedJob> {
+pub fn read(state: &Path, file: File) -> Option<SavedJob> {
     // Asked first, since a keeper that has gone by now has written all that it ever will.
     let (has_keeper, status) = (has_keeper(&file), file.metadata().ok()?);
     let mut entries = entries(file);
     let (Entry::Owner { uid, account, boot }, Entry::Job(mut row)) = (entries.next()?, entries.next()?) else {
         return None;
     };
-    let mut losses = Vec::new();
+    let (mut losses, mut unfinished) = (Vec::new(), Vec::new());
     while row.running
         && let Some(entry) = entries.next()
     {
         match entry {
             Entry::Job(later) => row = later,
             Entry::Loss(loss) => losses.push(loss),
+            Entry::Unfinished(event) => unfinished.push(event),
             Entry::Owner { .. } | Entry::Timeline(_) => {}
         }
     }
     row.lost = row.lost.max(losses.len() as u64);
+    if row.running && has_keeper {
+        row.state = JobState::Running;
+    } else if row.running && unfinished.is_empty() {
+        let reason = if boot == boot_id() { rolls::EITHER_DIED } else { rolls::HOME_DIED };
+        unfinished = rolls::read(state, row.job).unfinished(&row, reason);
+    }
     let may_lack_end = status.mode() & 0o777 == UNWRITTEN_END || !has_keeper && boot != boot_id();
     let row = match has_keeper {
         _ if row.running && may_lack_end => JobRow { status: None, ..without_keeper(row) },
         true => row,
         false => without_keeper(row),
     };
-    Some(SavedJob { user: User { uid, account }, row, losses, bytes: status.len() })
+    Some(SavedJob { user: User { uid, account }, row, losses, unfinished, bytes: status.len() })
 }
 
 /// A job dies with its keeper. If nobody saw that, the last that was heard of it counts as its end.

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_protocol::listing::JobRow;
@@ -21,10 +22,13 @@ use tokio::time::Instant;
 use crate::commands::Caller;
 use crate::fair_log::User;
 use crate::quotas::{Claim, Resource};
+use crate::rolls::{self, Roll};
 use crate::state::unix_seconds;
 use crate::{Daemon, explain, job_files, spawn};
 
 const OUTBOX_LIMIT: usize = 1024;
+const ROLL_RETRY: Duration = Duration::from_secs(10);
+const SILENCE_CHECK: Duration = Duration::from_secs(1);
 /// The status with which `roam run` exits if it cannot be seized.
 const NOT_STARTED: u8 = 125;
 
@@ -52,6 +56,10 @@ struct Keeper {
     row: JobRow,
     /// The CPU seconds at home and away that are in the metrics. For an earlier daemon's job, they begin with its next row.
     counted: Option<[f64; 2]>,
+    /// Those that it has been granted.
+    cores: u32,
+    /// Once the keeper has told of any process.
+    roll: Option<Roll>,
 }
 
 impl Keepers {
@@ -63,14 +71,18 @@ impl Keepers {
         self.connected.len()
     }
 
+    pub fn cores_of_others(&self, job: JobKey) -> u32 {
+        self.connected.iter().filter(|(key, _)| **key != job).map(|(_, keeper)| keeper.cores).sum()
+    }
+
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }
 
     /// Those of the job whose keeper has this PID, with the site's choice of recovery.
     pub fn options_of(&self, pid: i32) -> Option<RunOptions> {
-        let spec = &self.connected.values().find(|keeper| keeper.pid == pid)?.spec;
-        Some(RunOptions { recover: Some(spec.recovery.is_some()), ..spec.options.clone() })
+        let Keeper { spec, row, .. } = self.connected.values().find(|keeper| keeper.pid == pid)?;
+        Some(RunOptions { recover: Some(spec.recovery.is_some()), max_cores: row.max_cores, ..spec.options.clone() })
     }
 
     /// Notes that a listing waits for this keeper, and says since when any has in vain.
@@ -180,8 +192,17 @@ impl Daemon {
         let _claim = inherited.unwrap_or_else(|| Rc::new(self.quotas.charge(spec.key.uid(), Resource::Job)));
         let (outbox, mut unsent) = mpsc::channel(OUTBOX_LIMIT);
         let (row, questions) = (JobRow { processes: 1, ..spec.first_row() }, HashMap::new());
-        let keeper =
-            Keeper { pid, spec: spec.clone(), outbox: outbox.clone(), questions, silent_since: None, row, counted };
+        let keeper = Keeper {
+            pid,
+            spec: spec.clone(),
+            outbox: outbox.clone(),
+            questions,
+            silent_since: None,
+            row,
+            counted,
+            cores: 0,
+            roll: None,
+        };
         self.history.borrow_mut().hear_from(spec.job);
         self.keepers.borrow_mut().connected.insert(spec.key, keeper);
 
@@ -191,6 +212,7 @@ impl Daemon {
                 let _ = writer.send(&message, None).await;
             }
         });
+        let watching = spawn_local(self.clone().tell_of_outages(outbox.clone()));
         let file_bytes = loop {
             match reader.recv(MESSAGE_LIMIT_BYTES).await {
                 Ok((FromKeeper::Finished(row, file_bytes), _)) => {
@@ -205,13 +227,57 @@ impl Daemon {
             }
         };
         writing.abort();
+        watching.abort();
         self.placing.tell(|placer| placer.end_job(spec.key));
         let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
-        if let Some(Keeper { row, .. }) = keeper {
+        if let Some(Keeper { row, roll, .. }) = keeper {
+            roll.into_iter().for_each(|roll| self.close_roll(whose(&spec), &row, roll));
             let row = if row.running { row.ended(JobRow::KILLED, unix_seconds()) } else { row };
             self.finish_job(whose(&spec), row, file_bytes);
         }
         Ok(())
+    }
+
+    async fn tell_of_outages(self: Rc<Self>, outbox: mpsc::Sender<ToKeeper>) {
+        let mut told = None;
+        loop {
+            tokio::time::sleep(SILENCE_CHECK).await;
+            let is_cut_off = self.is_cut_off();
+            if told.replace(is_cut_off) != Some(is_cut_off) {
+                let _ = outbox.send(ToKeeper::CutOff(is_cut_off)).await;
+            }
+        }
+    }
+
+    fn with_roll<T>(&self, key: JobKey, work: impl FnOnce(&mut Roll) -> T) -> Option<T> {
+        Some(work(self.keepers.borrow_mut().connected.get_mut(&key)?.roll.get_or_insert_default()))
+    }
+
+    /// One write at a time, so that a slow disk gets fewer.
+    async fn write_roll(self: Rc<Self>, key: JobKey, job: u64) {
+        while let Some(lines) = self.with_roll(key, Roll::take_lines).flatten() {
+            if !matches!(self.state.on_disk(move |state| rolls::write(state, job, lines)).await, Some(Ok(()))) {
+                self.with_roll(key, Roll::distrust_file);
+                tokio::time::sleep(ROLL_RETRY).await;
+            }
+        }
+        self.with_roll(key, |roll| roll.is_being_written = false);
+    }
+
+    /// To be called before the job's end is written, behind which nothing is read.
+    fn close_roll(self: &Rc<Self>, user: User, row: &JobRow, roll: Roll) {
+        let unfinished = if row.running { roll.unfinished(row, rolls::KEEPER_DIED) } else { Vec::new() };
+        self.history.borrow_mut().keep_unfinished(user, unfinished.clone());
+        let (daemon, job) = (self.clone(), row.job);
+        let work = move |state: &std::path::Path| {
+            if !unfinished.is_empty()
+                && let Err(error) = job_files::add_unfinished(state, job, unfinished)
+            {
+                tracing::warn!(job, %error, "what this job left unfinished is not recorded on the disk");
+            }
+            rolls::remove(state, job);
+        };
+        spawn_local(async move { daemon.state.on_disk(work).await });
     }
 
     pub fn label_of(&self, key: JobKey) -> JobLabel {
@@ -254,6 +320,7 @@ impl Daemon {
                 });
             }
             FromKeeper::Need(need) => {
+                self.keepers.borrow_mut().connected.entry(key).and_modify(|keeper| keeper.cores = need.cores);
                 let need = Need { home_cpu: self.placing.machine.borrow().in_slots(need.home_cpu), ..need };
                 self.placing.tell(|placer| {
                     placer.set_need(key, &self.user_of(job), need);
@@ -266,10 +333,24 @@ impl Daemon {
                 let node = if let Destination::Node(host) = place { host } else { self.node().clone() };
                 spawn_local(self.clone().pass_on_claim(key, node, claim));
             }
+            FromKeeper::AskSurroundings => {
+                let (daemon, outbox, job) = (self.clone(), outbox.clone(), job.clone());
+                spawn_local(async move {
+                    outbox.send(ToKeeper::Surroundings(daemon.surroundings(&job).await)).await.is_ok()
+                });
+            }
+            FromKeeper::Roll(change) => {
+                self.with_roll(key, |roll| {
+                    roll.change(change);
+                    if !std::mem::replace(&mut roll.is_being_written, true) {
+                        spawn_local(self.clone().write_roll(key, job.job));
+                    }
+                });
+            }
             FromKeeper::Event(event) => self.history.borrow_mut().record(whose(job), event),
             FromKeeper::Answer { id, mut answer } => {
                 match &mut answer {
-                    Answer::Job(row) => self.describe_job(job, row.clone()),
+                    Answer::Job(row) => self.describe_job(job, JobRow::clone(row)),
                     Answer::Processes(rows) => {
                         let user = self.user_of(job);
                         rows.iter_mut().for_each(|row| row.user.clone_from(&user));

@@ -33,6 +33,7 @@ mod ports;
 mod pre_auth;
 mod preflight;
 mod quotas;
+mod rolls;
 mod roster;
 mod runners;
 mod seeds;
@@ -40,6 +41,7 @@ mod server;
 mod settings;
 mod spawn;
 mod state;
+mod surroundings;
 mod systemd;
 mod trouble;
 mod trust;
@@ -87,6 +89,7 @@ struct Daemon {
     peers: peers::Peers,
     cpus: cpus::Cpus,
     placing: placing::Placing,
+    gauge: surroundings::Gauge,
     quotas: quotas::Quotas,
     users: users::Users,
     keepers: RefCell<keepers::Keepers>,
@@ -171,6 +174,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
             state.is_draining() || cannot_host.is_some(),
         )?,
         cannot_host,
+        gauge: surroundings::Gauge::default(),
         quotas: quotas::Quotas::default(),
         users: users::Users::new(),
         keepers: RefCell::default(),

@@ -60,6 +60,11 @@ impl Machine {
         (interval, if interval.is_zero() { 0.0 } else { used.div_duration_f32(interval) })
     }
 
+    /// Of all its programs.
+    pub fn cpu_time(&self) -> Duration {
+        self.whole.cpu_time().unwrap_or_default()
+    }
+
     pub fn available_bytes(&self) -> u64 {
         let within_limit =
             self.whole_limit_bytes.map(|limit| limit.saturating_sub(self.whole.memory_used().unwrap_or(0)));

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use roam_protocol::Pid;
+use roam_protocol::limits::{Limit, LimitRow};
 use roam_protocol::listing::{Event, EventKind, JobRow, Overview};
 use roam_protocol::local::{Answer, Question};
 use roam_protocol::timeline::Timeline;
@@ -20,8 +21,8 @@ const ENDED_JOBS_PER_SCREEN: usize = 5;
 
 impl Daemon {
     pub async fn overview(&self, caller: Caller, everyone: bool, first: bool) -> Overview {
-        let (nodes, jobs) =
-            tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs(Some(caller.uid)));
+        let polled = if first { POLL_LIMIT } else { POLLS_PER_SCREEN };
+        let (home, nodes, jobs) = tokio::join!(self.fresh_home_load(), self.nodes(polled), self.jobs(Some(caller.uid)));
         let chosen =
             jobs.into_iter().rev().filter(|(uid, _)| everyone || *uid == caller.uid).map(|job| caller.view_job(job));
         let (mut jobs, ended): (Vec<JobRow>, Vec<JobRow>) = chosen.partition(|job| job.running);
@@ -35,18 +36,41 @@ impl Daemon {
         if events.iter().all(|(_, event)| event.kind != EventKind::Lost) {
             events.extend(history.losses().rfind(is_shown));
         }
-        Overview { nodes, jobs, events: events.into_iter().rev().map(|event| caller.view(event)).collect() }
+        Overview { home, nodes, jobs, events: events.into_iter().rev().map(|event| caller.view(event)).collect() }
     }
 
-    pub async fn timeline(&self, caller: Caller, job: Option<u64>) -> Result<Timeline, String> {
+    /// That job, or the caller's latest. `verb` is what the caller wants to do with it.
+    pub fn own_job(&self, caller: Caller, job: Option<u64>, verb: &str) -> Result<u64, String> {
         let latest = || {
             let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
             keepers.rows().chain(history.jobs()).filter(|(uid, _)| *uid == caller.uid).map(|(_, row)| row.job).max()
         };
         let job = job.or_else(latest).ok_or("you have no job on this node; `roam jobs` lists those that it has")?;
         if !caller.may_see(self.find_job(job)?.0) {
-            return Err(format!("job {job} belongs to another user; only that user or root may trace it"));
+            return Err(format!("job {job} belongs to another user; only that user or root may {verb} it"));
         }
+        Ok(job)
+    }
+
+    pub async fn limit(&self, caller: Caller, job: Option<u64>) -> Result<LimitRow, String> {
+        let job = self.own_job(caller, job, "ask about")?;
+        let spec = self.keepers.borrow().specs().into_iter().find(|spec| spec.job == job);
+        if let Some(spec) = spec
+            && let Some(Answer::Limit(row)) = self.ask_job(job, Question::Limit(self.surroundings(&spec).await)).await
+        {
+            return Ok(row);
+        }
+        let (_, row) = self.find_job(job)?;
+        if row.running {
+            return Err(format!("the keeper of job {job} has not answered; try again"));
+        }
+        let cores = row.cpu_seconds / row.progress.seconds.max(1e-3);
+        let advice = format!("It has ended, and that is its average. `roam trace {job}` shows where its time went.");
+        Ok(LimitRow { job, cores, limit: Limit::None, pinned: Default::default(), advice })
+    }
+
+    pub async fn timeline(&self, caller: Caller, job: Option<u64>) -> Result<Timeline, String> {
+        let job = self.own_job(caller, job, "trace")?;
         // A keeper that ends before it answers has left the timeline in its file.
         if let Some(Answer::Timeline(timeline)) = self.ask_job(job, Question::Timeline).await {
             return Ok(timeline);

@@ -97,6 +97,7 @@ async fn keep(job: &Arc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> 
     tokio::task::spawn_local(placement::balance(job.clone()));
     tokio::task::spawn_local(process::find_stuck_threads(job.clone()));
     tokio::task::spawn_local(report_progress(job.clone()));
+    tokio::task::spawn_local(keep_roll(job.clone()));
     tokio::task::spawn_local(tell_of_changed_files(job.clone()));
     tokio::task::spawn_local(tell_of_seen_losses(job.clone()));
     tokio::select! {
@@ -146,9 +147,17 @@ async fn report_progress(job: Arc<Job>) {
         tokio::time::sleep(PROGRESS_PERIOD).await;
         let row = job.row();
         job.reports.file.add_progress(&row);
+        job.reports.hunger.note(&row);
         job.reports.terminal.keep_open(&job.processes);
         job.daemon.send(FromKeeper::Progress(row));
+        if job.reports.terminal.is_open() && job.reports.hunger.is_due() {
+            job.daemon.send(FromKeeper::AskSurroundings);
+        }
     }
+}
+
+async fn keep_roll(job: Arc<Job>) {
+    job.reports.roll.keep(&job.processes, &job.daemon).await
 }
 
 /// Even a process that makes no calls has to come home when a file that it maps has been written to.

@@ -5,12 +5,31 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::charter::{Fingerprint, Register};
+
+static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
+static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// The bytes that this process has sent to other nodes, and received from them.
+pub fn traffic() -> [u64; 2] {
+    [SENT_BYTES.load(Relaxed), RECEIVED_BYTES.load(Relaxed)]
+}
+
+fn count_sent(bytes: usize) -> usize {
+    SENT_BYTES.fetch_add(bytes as u64, Relaxed);
+    bytes
+}
+
+fn receive(tcp: Pin<&mut TcpStream>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+    let room = into.remaining();
+    tcp.poll_read(context, into).map_ok(|()| _ = RECEIVED_BYTES.fetch_add((room - into.remaining()) as u64, Relaxed))
+}
 
 pub struct Guarded {
     pub tcp: TcpStream,
@@ -53,13 +72,13 @@ impl Guarded {
 impl AsyncRead for Guarded {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         if self.buffer.is_empty() {
-            return self.socket()?.poll_read(context, into);
+            return receive(self.socket()?, context, into);
         }
         self.socket()?;
         let Self { tcp, buffer, unread, .. } = &mut *self;
         if Range::is_empty(unread) {
             let mut room = ReadBuf::new(buffer);
-            ready!(Pin::new(tcp).poll_read(context, &mut room))?;
+            ready!(receive(Pin::new(tcp), context, &mut room))?;
             *unread = 0..room.filled().len();
         }
         let len = unread.len().min(into.remaining());
@@ -71,7 +90,7 @@ impl AsyncRead for Guarded {
 
 impl AsyncWrite for Guarded {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.socket()?.poll_write(context, bytes)
+        self.socket()?.poll_write(context, bytes).map_ok(count_sent)
     }
 
     fn poll_write_vectored(
@@ -79,7 +98,7 @@ impl AsyncWrite for Guarded {
         context: &mut Context,
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.socket()?.poll_write_vectored(context, pieces)
+        self.socket()?.poll_write_vectored(context, pieces).map_ok(count_sent)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Pid;
 use crate::listing::{Event, JobRow};
 use crate::timeline::Timeline;
 
@@ -33,6 +34,34 @@ pub enum Entry {
     /// Each replaces the one before.
     Job(JobRow),
     Loss(Event),
+    /// A process that died with the keeper.
+    Unfinished(Event),
     /// Comes after the row of a job that has ended, so that a daemon which is starting need not read it.
     Timeline(Timeline),
+}
+
+/// News of which processes a job has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RollChange {
+    /// Unix seconds.
+    pub time: f64,
+    /// It has no others than those that have `begun`.
+    pub is_whole: bool,
+    /// These come first, since a PID may have been used again.
+    pub ended: Vec<Pid>,
+    pub begun: Vec<(Pid, Invocation)>,
+}
+
+/// As in an [`Event`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Invocation {
+    pub command: Option<String>,
+    pub directory: Option<String>,
+}
+
+impl Invocation {
+    /// Roughly what it takes, with its PID, in memory or as JSON.
+    pub fn bytes(&self) -> usize {
+        64 + self.command.iter().chain(&self.directory).map(String::len).sum::<usize>()
+    }
 }

@@ -13,6 +13,7 @@ pub mod job_file;
 pub mod lease;
 pub mod leased_view;
 pub mod lift;
+pub mod limits;
 pub mod link;
 pub mod listing;
 pub mod local;

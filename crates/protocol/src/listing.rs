@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::HomeLoad;
 use crate::{NodeId, Pid};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,7 +60,14 @@ pub struct JobRow {
     /// Calls that a runner answered.
     pub calls_local: u64,
     pub calls_forwarded: u64,
+    /// By its keeper, to and from its hosts.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// From `roam run` or `roam set`.
+    pub max_cores: Option<u32>,
+    /// Whether it has yet to end.
     pub running: bool,
+    pub state: JobState,
     /// That of its first process, as a shell's `$?`, once all its processes have ended. `None` if that could not be recorded.
     pub status: Option<u8>,
     /// Unix seconds.
@@ -70,13 +78,23 @@ pub struct JobRow {
     pub progress: Progress,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum JobState {
+    Running,
+    /// A signal has stopped all its processes.
+    Stopped,
+    #[default]
+    Ended,
+}
+
 impl JobRow {
     /// The status of a job that died with its keeper or its home.
     pub const KILLED: u8 = 128 + libc::SIGKILL as u8;
 
     pub fn ended(self, status: u8, at: f64) -> JobRow {
         let progress = Progress { done: self.progress.done, seconds: self.progress.seconds, ..Progress::default() };
-        JobRow { running: false, status: Some(status), ended: Some(at), progress, ..self }
+        JobRow { running: false, state: JobState::Ended, status: Some(status), ended: Some(at), progress, ..self }
     }
 }
 
@@ -108,6 +126,8 @@ pub struct Progress {
     pub places: BTreeMap<NodeId, u32>,
     /// Its CPU seconds a second, since it was last looked at.
     pub cores: f64,
+    /// The same of its keeper, which is no work of the job's own.
+    pub overhead_cores: f64,
     /// Since its start, or from its start to its end.
     pub seconds: f64,
     /// An estimate, once some processes have ended.
@@ -119,6 +139,7 @@ pub struct Progress {
 /// One screen of `roam top`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Overview {
+    pub home: HomeLoad,
     pub nodes: Vec<NodeRow>,
     pub jobs: Vec<JobRow>,
     /// The latest, oldest first. Holds are left out, since a large job has thousands at once.

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::Cpu;
+use crate::job_file::RollChange;
 use crate::lift::LiftBudget;
-use crate::listing::{Event, GuestRow, JobRow, MoveRow, NodeRow, Overview, ProcessRow};
+use crate::limits::{LimitRow, Surroundings};
+use crate::listing::{Event, GuestRow, JobRow, JobState, MoveRow, NodeRow, Overview, ProcessRow};
 use crate::placement::{Claim, Grant, Need, Outlook};
 use crate::timeline::Timeline;
 use crate::{JobKey, NodeId, Peer, Pid};
@@ -104,7 +106,17 @@ pub struct KeeperSpec {
 impl KeeperSpec {
     pub fn first_row(&self) -> JobRow {
         let (home, user, command) = (Some(self.node.node.clone()), self.user.clone(), self.command.clone());
-        JobRow { job: self.job, home, user, command, running: true, started: self.started, ..JobRow::default() }
+        JobRow {
+            job: self.job,
+            home,
+            user,
+            command,
+            running: true,
+            state: JobState::Running,
+            max_cores: self.options.max_cores,
+            started: self.started,
+            ..JobRow::default()
+        }
     }
 }
 
@@ -175,6 +187,12 @@ pub enum Request {
     Wait(u64),
     Guests,
     ClusterJobs,
+    /// What limits this job, or the caller's latest.
+    Limit(Option<u64>),
+    SetMaxCores {
+        job: u64,
+        most: Option<u32>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,6 +220,7 @@ pub enum Reply {
     Overview(Overview),
     Timeline(Timeline),
     Guests(Vec<GuestRow>),
+    Limit(LimitRow),
     ClusterJobs {
         jobs: Vec<JobRow>,
         /// The nodes whose jobs are missing.
@@ -268,6 +287,9 @@ pub enum FromKeeper {
     /// The job had processes on this host when it was lost.
     Lost(NodeId),
     Need(Need),
+    Roll(RollChange),
+    /// Answered by [`ToKeeper::Surroundings`].
+    AskSurroundings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -283,6 +305,9 @@ pub enum ToKeeper {
     Advice(Advice),
     /// Those of all other nodes.
     SpareCores(u32),
+    Surroundings(Surroundings),
+    /// Whether all other nodes, of which there are several, have fallen silent.
+    CutOff(bool),
 }
 
 /// News for the job's placement policy.
@@ -309,11 +334,13 @@ pub enum Question {
     Timeline,
     /// Sends this signal to every process.
     Kill(i32),
+    Limit(Surroundings),
+    SetMaxCores(Option<u32>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
-    Job(JobRow),
+    Job(Box<JobRow>),
     Processes(Vec<ProcessRow>),
     Why(String),
     Moved(Result<MoveRow, String>),
@@ -321,6 +348,9 @@ pub enum Answer {
     Unknown,
     Pace(Option<String>),
     Killed,
+    Limit(LimitRow),
+    /// False if the job holds no processes, and so can keep to no limit.
+    MaxCoresSet(bool),
     Timeline(Timeline),
 }
 

@@ -2,11 +2,13 @@
 
 mod history;
 mod kill;
+mod limits;
 mod listings;
 mod losses;
 mod summary;
 mod top;
 mod trace;
+mod unfinished;
 mod why;
 
 use std::time::Instant;

@@ -9,8 +9,8 @@ use super::look::{Look, Tone, fit};
 use super::map::Map;
 use crate::table;
 
-/// The lines that are not map, jobs or events: two of summary, and a gap and a heading above both jobs and events.
-const FRAME_LINES: usize = 6;
+/// The lines that are not map, jobs or events: three of summary, and a gap and a heading above both jobs and events.
+const FRAME_LINES: usize = 7;
 const LEAST_EVENTS: usize = 3;
 
 pub struct Screen {
@@ -30,7 +30,7 @@ impl Screen {
         let map = map.lines(width, map_height);
         let job_rows = room.saturating_sub(map.len()).max(1);
 
-        let mut lines = vec![self.summary(width), self.exceptions(width)];
+        let mut lines = vec![self.summary(width), self.work(width), self.exceptions(width)];
         lines.extend(map);
         lines.push(Line::default());
         lines.extend(jobs::lines(self.look, &self.overview.jobs, width, job_rows));
@@ -56,6 +56,18 @@ impl Screen {
             self.look.span(Tone::Faint, if gap > 8 { format!("{:>gap$}", "q quits") } else { String::new() }),
         );
         line
+    }
+
+    /// A core is busy once it is granted. This has what the jobs really get, what that costs, and how full home is.
+    fn work(&self, width: usize) -> Line<'static> {
+        let (home, jobs) = (self.overview.home, self.overview.jobs.iter().map(|job| &job.progress));
+        let (work, overhead) = jobs.fold((0.0, 0.0), |sum, job| (sum.0 + job.cores, sum.1 + job.overhead_cores));
+        let [sent, received] = [home.sent_bytes_per_second, home.received_bytes_per_second].map(table::bytes);
+        let cpu = home.cpu * 100.0;
+        let words = format!(
+            "work {work:.1} cores, overhead {overhead:.1}   home: CPU {cpu:.0}%, link {sent}/s out, {received}/s in"
+        );
+        self.look.span(Tone::Plain, fit(&words, width)).into()
     }
 
     /// The nodes that take no guests. Those that are down are named, as far as the line goes.

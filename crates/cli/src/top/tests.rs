@@ -49,7 +49,8 @@ fn institute(nodes: usize, jobs: u64) -> Screen {
         directory: None,
     };
     let (nodes, jobs, events) = ((0..nodes).map(node), (1..=jobs).map(job), (0..100).map(event));
-    let overview = Overview { nodes: nodes.collect(), jobs: jobs.collect(), events: events.collect() };
+    let overview =
+        Overview { home: Default::default(), nodes: nodes.collect(), jobs: jobs.collect(), events: events.collect() };
     Screen { overview, everyone: false, look: Look { colour: true, unicode: true }, trouble: None }
 }
 

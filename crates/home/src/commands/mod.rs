@@ -3,7 +3,9 @@
 //! Some questions reach this keeper whoever has asked them, and the answers take the thread that serves the job's calls.
 //! So those are answered in rounds, with rests between them.
 
+mod limit;
 mod listing;
+mod verdict;
 mod why;
 
 use std::sync::Arc;
@@ -35,12 +37,19 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
     let evacuation = Arc::<Evacuation>::default();
     loop {
         match daemon.recv().await {
-            Incoming::Connected => job.balancer.tell(|policy, _| policy.reconnected()),
+            Incoming::Connected => {
+                job.reports.roll.begin_anew();
+                job.balancer.tell(|policy, _| policy.reconnected());
+            }
             Incoming::Message(ToKeeper::Advice(advice), _) => {
                 evacuation.handle(&job, &advice);
                 job.balancer.advise(advice);
             }
             Incoming::Message(ToKeeper::SpareCores(cores), _) => job.reports.summary.note_demand(&job.processes, cores),
+            Incoming::Message(ToKeeper::Surroundings(around), _) => {
+                tokio::task::spawn_local(limit::tell_terminal(job.clone(), around));
+            }
+            Incoming::Message(ToKeeper::CutOff(is_so), _) => job.reports.is_home_cut_off.set(is_so),
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
             Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {
                 let _ = public.send((id, question));
@@ -83,11 +92,19 @@ async fn answer_in_rounds(job: Arc<Job>, mut queue: mpsc::UnboundedReceiver<(u64
 
 async fn consider(job: &Arc<Job>, question: Question) -> Option<Answer> {
     Some(match question {
-        Question::Job => Answer::Job(job.row()),
+        Question::Job => Answer::Job(job.row().into()),
         Question::Processes => Answer::Processes(listing::rows(job).await?),
         Question::Why(pid) => Answer::Why(why::place(job, &*job.record(pid)?)),
         Question::Pace(pid) => Answer::Pace(why::pace(job, &*job.record(pid)?).await),
         Question::Timeline => Answer::Timeline(job.reports.whole_timeline(&job.processes)),
+        Question::Limit(around) => Answer::Limit(limit::find(job, around).await?),
+        Question::SetMaxCores(most) => {
+            let is_set = job.balancer.tell(|policy, _| policy.set_most_cores(most));
+            if is_set {
+                job.reports.count(|totals| totals.max_cores = most);
+            }
+            Answer::MaxCoresSet(is_set)
+        }
         Question::Kill(signal) => {
             job.broadcast.send(signal, &job.processes, &job.tracer);
             Answer::Killed

@@ -17,6 +17,7 @@ pub struct ProcessTimeline {
     since_us: u64,
     /// Its command line becomes one of the job's texts only at the end, or helpers would use them all up.
     commands: Vec<String>,
+    programs: u64,
 }
 
 impl ProcessTimeline {
@@ -60,7 +61,12 @@ impl ProcessTimeline {
             self.commands.pop();
         }
         self.commands.push(cut(command).to_owned());
-        self.latest = None;
+        (self.latest, self.programs) = (None, self.programs + 1);
+    }
+
+    /// How many it has begun.
+    pub fn programs(&self) -> u64 {
+        self.programs
     }
 
     /// When its present hold began, in the time of the job's timeline.

@@ -1,25 +1,30 @@
 //! What the keeper tells users of a job: its totals, timeline and progress, its file on the disk, and lines on its terminal.
 
 mod file;
+mod hunger;
 mod progress;
+mod roll;
 mod summary;
 mod terminal;
 mod timeline;
 
 use std::io;
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_os::locked::Locked;
 use roam_os::tracer::Tracer;
 use roam_protocol::job_file::SYNCED_AGE;
-use roam_protocol::listing::JobRow;
+use roam_protocol::listing::{JobRow, JobState};
 use roam_protocol::local::KeeperSpec;
 use roam_protocol::timeline::Timeline;
 use roam_protocol::{NodeId, Pid};
 
 use self::file::JobFile;
+use self::hunger::Hunger;
 use self::progress::Tracker;
+use self::roll::Roll;
 use self::summary::Summary;
 pub use self::terminal::Terminal;
 pub use self::timeline::{JobTimeline, unix_seconds};
@@ -28,6 +33,9 @@ use crate::record::{Processes, Record};
 const NS_PER_S: f64 = 1e9;
 /// A job that has taken this long ends with a summary.
 const LONG: Duration = Duration::from_secs(60);
+
+/// What a link concludes from its host's silence.
+const HOSTS_FAULT: &str = ", so it is down or cut off";
 
 pub struct Reports {
     /// Its times and calls cover the processes that have ended; `row` adds the living.
@@ -39,6 +47,10 @@ pub struct Reports {
     pub terminal: Terminal,
     pub summary: Summary,
     pub file: JobFile,
+    pub hunger: Hunger,
+    pub roll: Roll,
+    /// As the daemon last told.
+    pub is_home_cut_off: Locked<bool>,
 }
 
 impl Reports {
@@ -52,6 +64,9 @@ impl Reports {
             terminal: Terminal::new(spec),
             summary: Summary::new(spec),
             file: JobFile::inherit()?,
+            hunger: Hunger::default(),
+            roll: Roll::default(),
+            is_home_cut_off: Locked::new(false),
         })
     }
 
@@ -59,14 +74,30 @@ impl Reports {
         change(&mut self.totals.borrow_mut());
     }
 
+    pub fn max_cores(&self) -> Option<u32> {
+        self.totals.borrow().max_cores
+    }
+
+    /// The reason for a loss as its user should hear it. A host that is silent like all other nodes is hardly to blame.
+    pub fn explain_loss(&self, reason: String, home: &NodeId) -> String {
+        match reason.split_once(HOSTS_FAULT).filter(|_| self.is_home_cut_off.get()) {
+            Some((silence, sequel)) => {
+                format!("{silence}, like every other node, so its home {home} was probably cut off{sequel}")
+            }
+            None => reason,
+        }
+    }
+
     /// Begins a new span if the process has been held, released, moved or given a new program since its last.
     pub fn update_timeline(&self, record: &Record) {
         if record.timeline.borrow().is_behind(record.standing()) {
             self.timeline.borrow_mut().note(record);
+            self.roll.note(record);
         }
     }
 
     pub fn ended(&self, record: &Record, cpu_ns_at_home: u64, status: u8) {
+        self.roll.note_end(record.pid);
         // A later process may get the same PID.
         let is_root = record.pid == self.root && self.root_status.get().is_none();
         if is_root {
@@ -85,6 +116,11 @@ impl Reports {
         let (mut row, records) = (self.totals.borrow().clone(), processes.all());
         let living: Vec<_> = records.iter().map(|it| (&**it, add_into(&mut row, it, it.cpu_ns_at_home()))).collect();
         let age = self.timeline.borrow().age();
+        [row.bytes_sent, row.bytes_received] = roam_net::guarded::traffic();
+        let is_stopped = |record: &Arc<Record>| tracer.is_job_stopped(record.pid.0);
+        if !records.is_empty() && records.iter().all(is_stopped) {
+            row.state = JobState::Stopped;
+        }
         row.hosts = self.timeline.borrow().hosts().to_vec();
         JobRow { progress: self.tracker.borrow_mut().progress(age, &living, row.cpu_seconds, tracer, home), ..row }
     }

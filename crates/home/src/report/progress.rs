@@ -1,5 +1,6 @@
 //! How far the job has come, for `roam jobs` and `roam top`. It is worked out when somebody asks, and for each periodic report.
 
+use roam_os::clock::now_ns;
 use roam_os::tracer::Tracer;
 use roam_protocol::NodeId;
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -21,8 +22,8 @@ const REPLACEMENTS: u64 = 3;
 #[derive(Default)]
 pub struct Tracker {
     lengths: Lengths,
-    /// The job's age and CPU seconds when it was lately asked.
-    readings: VecDeque<(Duration, f64)>,
+    /// The job's age, its CPU seconds and its keeper's when it was lately asked.
+    readings: VecDeque<(Duration, [f64; 2])>,
     /// How many processes it had had at its latest end of work, and how many ends in a row were followed by a birth.
     births: u64,
     replacements: u64,
@@ -43,7 +44,7 @@ impl Tracker {
         self.lengths.count() > 0
     }
 
-    fn cores(&mut self, age: Duration, cpu_seconds: f64) -> f64 {
+    fn cores(&mut self, age: Duration, cpu_seconds: [f64; 2]) -> [f64; 2] {
         while self.readings.get(1).is_some_and(|(then, _)| age >= *then + PACE_WINDOW) {
             self.readings.pop_front();
         }
@@ -52,7 +53,7 @@ impl Tracker {
         if self.readings.back().is_none_or(|(then, _)| age >= *then + READING_GAP) {
             self.readings.push_back((age, cpu_seconds));
         }
-        (cpu_seconds - before).max(0.0) / (age - then).as_secs_f64().max(1e-3)
+        [0, 1].map(|whose| (cpu_seconds[whose] - before[whose]).max(0.0) / (age - then).as_secs_f64().max(1e-3))
     }
 
     /// `living` has each process with its CPU seconds, and `cpu_seconds` are the whole job's.
@@ -84,7 +85,8 @@ impl Tracker {
         progress.more_to_come =
             !living.is_empty() && self.replacements > 2 * REPLACEMENTS && progress.held < progress.working.max(1) * 2;
         if !living.is_empty() {
-            progress.cores = self.cores(age, cpu_seconds);
+            let keeper_seconds = now_ns(libc::CLOCK_PROCESS_CPUTIME_ID) as f64 / 1e9;
+            [progress.cores, progress.overhead_cores] = self.cores(age, [cpu_seconds, keeper_seconds]);
             if !progress.more_to_come {
                 let at_once = (progress.working + progress.moving) as f64;
                 progress.seconds_left = self.lengths.seconds_left(&ages, at_once, progress.cores);

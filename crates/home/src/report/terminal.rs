@@ -1,4 +1,4 @@
-//! Telling a user that a process is lost, and where and why; and how a long job has ended.
+//! Telling a user that a process is lost, and where and why; what limits a job; and how a long job has ended.
 //!
 //! The job's own descriptors are never touched, so its files and pipes get nothing of roam's. The line goes to the
 //! process's controlling terminal, as one from `write`(1) would, and to nobody if it has none.
@@ -68,6 +68,14 @@ impl Terminal {
             self.open
                 .replace(pids.filter(|pid| device_of(*pid) == self.device).find_map(|pid| self.open_for(pid).ok()));
         }
+    }
+
+    pub fn say(&self, line: &str) {
+        self.open.borrow().as_ref().map(|mut terminal| terminal.write(format!("\r{}\r\n", printable(line)).as_bytes()));
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open.borrow().is_some()
     }
 
     pub fn say_last(&self, line: &str) {

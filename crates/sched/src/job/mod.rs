@@ -8,6 +8,7 @@
 mod backlog;
 mod claims;
 mod core_limit;
+mod hindrances;
 mod holds;
 mod kinds;
 mod meter;
@@ -38,6 +39,7 @@ use std::time::Duration;
 
 use claims::{Claims, Lack, Sites};
 use core_limit::CoreLimit;
+pub use hindrances::Hindrance;
 use overdue::{Overdue, Review};
 use pledge::CallAtHome;
 use process::{Process, Role, State};

@@ -71,6 +71,7 @@ impl Process {
     }
 
     fn report_loss(&self, reason: String) {
+        let reason = self.job.reports.explain_loss(reason, self.job.home());
         let node = self.job.node_of(&self.record);
         self.job.reports.terminal.tell_of_loss(&self.job.processes, &self.record, &node, &reason);
         // An orphan of vfork lives on under its dead parent's record.
