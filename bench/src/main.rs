@@ -23,6 +23,7 @@ mod no_gain;
 mod no_slower;
 mod peers;
 mod pool_rate;
+mod racing;
 mod scale;
 mod shift;
 mod signals;
@@ -140,6 +141,8 @@ enum Part {
     Table,
     /// Independent programs started by a shell loop
     Sweep,
+    /// How often Go, Java, node and a threaded Python outlive a crash of their host under --recover
+    Racing,
     /// Many researchers at once, each with another kind of job
     Night,
     /// The same with placement at birth only. Needs `make faulty`
@@ -258,6 +261,7 @@ fn main() -> Result<()> {
             Part::Scripts => measure(Case::of(Program::Scripts, 500))?,
             Part::Table => measure(Case::of(Program::Table, 200))?,
             Part::Sweep => measure(Case::of(Program::Sweep, 500))?,
+            Part::Racing => racing::measure(&size)?,
             Part::Night => nights.push(night::Kind::Night),
             Part::NightAtBirth => nights.push(night::Kind::AtBirth),
             Part::Morning => nights.push(night::Kind::Morning),

@@ -25,6 +25,7 @@ mod precopy;
 mod random_calls;
 mod real_programs;
 mod recovery;
+mod rewinding;
 mod sandbox;
 mod security;
 mod self_views;

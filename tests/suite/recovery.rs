@@ -70,11 +70,11 @@ impl<'lab> Chain<'lab> {
     }
 }
 
-fn events(home: Node, kind: &str) -> Vec<Value> {
+pub fn events(home: Node, kind: &str) -> Vec<Value> {
     home.events().into_iter().filter(|event| event["kind"] == kind).collect()
 }
 
-fn kill_body(lab: &Lab, pid: i32) {
+pub fn kill_body(lab: &Lab, pid: i32) {
     wait_until("a body to kill", PATIENCE, || {
         let place = lab.node(0).place_of(pid).expect("it is listed");
         let host = lab.node(place[1..].parse().expect("a node's number"));
@@ -296,7 +296,7 @@ fn lab_with_frequent_images(lab: LabBuilder) -> Lab {
 }
 
 /// The sealed images on a node's disk, as the paths by which its runner has them open.
-fn images_on(node: Node) -> Vec<PathBuf> {
+pub fn images_on(node: Node) -> Vec<PathBuf> {
     let runners = node.processes().into_iter().filter(|process| process.command_line == "roam runner");
     let open = runners.filter_map(|runner| fs::read_dir(format!("/proc/{}/fd", runner.machine_pid)).ok()).flatten();
     let is_image = |path: &PathBuf| {

@@ -72,6 +72,8 @@ pub struct Entries {
     pub bytes: ByteBuf,
     /// How many of them are marks.
     pub marks: u32,
+    /// How many are inputs for another thread than the input before.
+    pub turns: u32,
     /// The cached files that they read.
     pub files: Vec<CacheLease>,
 }
@@ -93,6 +95,8 @@ pub struct SealedPages {
 pub struct ReplayPlan {
     /// The CPU time that the replay may take.
     pub cpu_ns: u64,
+    /// Home can do without it, so it is given up at the first sign of going another way.
+    pub is_optional: bool,
     pub manner: Manner,
     /// If `None`, they come with the log.
     pub pages: Option<SealedPages>,

@@ -189,6 +189,7 @@ impl DirectCalls {
 
     /// Returns false if they are for the tracing thread.
     pub fn set_positions(&self, epoch: Epoch, positions: &[(i32, u64)]) -> bool {
+        self.log_of(epoch).inspect(|log| log.effects().note_positions(positions));
         let is_lent = |body: &&mut BodyEntry| {
             body.queued == 0 && body.loan.as_ref().is_some_and(|loan| loan.change_count.is_some())
         };
@@ -198,6 +199,7 @@ impl DirectCalls {
     /// Gives the call back if it is for the tracing thread.
     pub fn offer(&self, epoch: Epoch, call: Call, batch: &mut Batch) -> Option<Call> {
         let mut bodies = self.bodies.lock();
+        bodies.get(&epoch).and_then(|body| body.log.as_ref()).inspect(|log| log.effects().note_call(&call));
         let Some(BodyEntry { queued: 0, loan, inputs, .. }) = bodies.get_mut(&epoch) else { return Some(call) };
         let Some((at, loan)) = loan.as_mut().and_then(|loan| Some((loan.thread_for(&call)?, loan))) else {
             return Some(call);

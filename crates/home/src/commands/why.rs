@@ -21,6 +21,7 @@ const FULL_SPEED: f64 = 0.8;
 const CHATTY: f64 = 100.0;
 
 pub fn place(job: &Job, record: &Record) -> String {
+    let prospect = record.live().and_then(|body| body.host.direct.log_of(body.epoch)?.effects().prospect());
     let (pid, facts) = (record.pid, record.facts.borrow());
     if let Some(loss) = &facts.recovering {
         return format!("Process {pid} is being recovered, by a replay of what it had done, because {loss}.");
@@ -48,7 +49,7 @@ pub fn place(job: &Job, record: &Record) -> String {
         Some(reason) => Some(format!("it has had to come home {} times, last because {reason}", facts.recalls)),
         None => None,
     };
-    wait(job, record).into_iter().chain(recalls).for_each(|clause| words += &format!("; {clause}"));
+    wait(job, record).into_iter().chain(recalls).chain(prospect).for_each(|clause| words += &format!("; {clause}"));
     words + "."
 }
 

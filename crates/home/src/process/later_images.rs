@@ -16,6 +16,7 @@ use roam_protocol::replay::ImageKey;
 use tokio::time::Instant;
 
 use super::Process;
+use super::recovering::Start;
 use crate::hosts;
 use crate::job::Job;
 use crate::link::{Host, ImageCopy, StoredPages};
@@ -28,6 +29,14 @@ const MOST_ASKED: usize = 4;
 const LONG_LOG_BYTES: u64 = 128 << 20;
 /// How often it is decided whether one is due, as a part of the period.
 const CHECKS_PER_PERIOD: u32 = 100;
+/// Threads that race get an image once they have had no effect for this long, so that they can be rewound.
+const QUIET: Duration = Duration::from_millis(100);
+/// Such images may take this much over time. That is a freeze for 0.2% of it, and 3% of a 1 Gbit/s link.
+const EARLY_BYTES_PER_S: f64 = (2 << 20) as f64;
+/// A program has most of its effects as it starts, so it may spend the bytes of this much time in advance.
+const EARLY_ADVANCE: Duration = Duration::from_secs(120);
+/// The freeze itself costs about as much.
+const LEAST_IMAGE_BYTES: u64 = 16 << 20;
 
 pub struct Schedule {
     /// Between 0.7 and 0.9 of the setting, so that a job's processes do not all write at once, and there is time to copy.
@@ -36,6 +45,9 @@ pub struct Schedule {
     /// Set until the last that was tried has been stored: how soon to try again. It doubles up to the period.
     retry: Option<Duration>,
     next_check: Instant,
+    last_checked: Instant,
+    /// When its images will have been paid for at `EARLY_BYTES_PER_S`.
+    paid_at: Instant,
     /// The last was tried to let go of the log's files, and has not been stored.
     is_relief_tried: bool,
     /// The image whose copies are being made.
@@ -50,6 +62,8 @@ impl Schedule {
             last_tried: now,
             retry: None,
             next_check: now + period / CHECKS_PER_PERIOD,
+            last_checked: now,
+            paid_at: now,
             is_relief_tried: false,
             pending: None,
         }
@@ -65,6 +79,11 @@ impl Schedule {
         self.retry = Some(self.retry.map_or(self.period / 20, |retry| self.period.min(2 * retry)));
     }
 
+    fn pay_for(&mut self, bytes: u64) {
+        let time = Duration::from_secs_f64(bytes.max(LEAST_IMAGE_BYTES) as f64 / EARLY_BYTES_PER_S);
+        self.paid_at = self.paid_at.max(Instant::now()) + time;
+    }
+
     pub fn check_now(&mut self) {
         self.next_check = Instant::now();
     }
@@ -75,11 +94,20 @@ impl Schedule {
     }
 }
 
+impl Start {
+    /// When threads that race are due an image.
+    fn early_image_at(&self) -> Option<Instant> {
+        let quiet_at = self.log.effects().at_risk_since()?.max(self.schedule.last_tried) + QUIET;
+        Some(quiet_at).max(self.schedule.paid_at.checked_sub(EARLY_ADVANCE))
+    }
+}
+
 impl Process {
     pub fn next_image_check(&self) -> Option<Instant> {
-        let schedule = &self.recovery.start.as_ref()?.schedule;
+        let start @ Start { schedule, .. } = self.recovery.start.as_ref()?;
         let is_free = self.transit.is_none() && !self.record.is_recovering() && schedule.pending.is_none();
-        is_free.then_some(schedule.next_check)
+        let early_at = start.early_image_at().map(|at| at.max(schedule.last_checked + QUIET / 4));
+        is_free.then(|| early_at.map_or(schedule.next_check, |at| at.min(schedule.next_check)))
     }
 
     pub async fn consider_image(&mut self) -> anyhow::Result<()> {
@@ -88,6 +116,7 @@ impl Process {
         let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return Ok(()) };
         let (report, period, waited) = (body.report.get(), start.schedule.period, start.schedule.last_tried.elapsed());
         start.schedule.next_check = Instant::now() + period / CHECKS_PER_PERIOD;
+        start.schedule.last_checked = Instant::now();
         // A replay skips all waiting, so only computing can be lost.
         let computed = Duration::from_nanos(report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
         let is_urgent = start.log.has_gap()
@@ -95,7 +124,8 @@ impl Process {
             || start.stored.as_ref().is_some_and(|stored| stored.has_lost_a_copy());
         let needs_relief = start.files.burden.is_some();
         let is_time = computed >= period && waited >= start.schedule.pause();
-        let is_due = needs_relief || is_time || is_urgent && waited >= period / 20;
+        let is_early = start.early_image_at().is_some_and(|at| at <= Instant::now());
+        let is_due = needs_relief || is_early || is_time || is_urgent && waited >= period / 20;
         // One that waits for a core or for memory is not getting any further.
         if !is_due || report.is_paused || self.record.hold.get().is_some() {
             return Ok(());
@@ -105,6 +135,7 @@ impl Process {
             return Ok(());
         }
         start.schedule.note_try();
+        is_early.then(|| start.schedule.pay_for(report.resident_bytes));
         if self.reason_to_stay().is_some() { Ok(()) } else { self.begin_image().await }
     }
 
@@ -121,10 +152,15 @@ impl Process {
     /// The body is frozen, and will be thawed next.
     pub fn save_image(&mut self, epoch: Epoch, image: Image) {
         let is_fit = self.recall.is_none() && self.reason_to_stay().is_none();
+        if self.recovery.start.as_ref().is_some_and(|start| start.log.effects().has_made_socket()) {
+            self.share_channels();
+        }
+        let origin = self.origin(&image, || self.record.facts.borrow().unshared.clone());
         let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return };
         if !is_fit || !start.log.mark_cut() {
             return;
         }
+        start.log.effects().mark_cut(origin);
         if let Some(deputy) = self.role.deputy() {
             start.files.mark_cut(&deputy.copies);
         }
@@ -142,8 +178,10 @@ impl Process {
         let Some((_, image, limits)) = start.schedule.pending.take_if(|(pending, ..)| *pending == epoch) else {
             return;
         };
+        let is_cut = stored.is_ok() && start.log.cut();
+        start.log.effects().end_cut(is_cut);
         match stored {
-            Ok(stored) if start.log.cut() => {
+            Ok(stored) if is_cut => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
                 start.files.cut();
                 (start.schedule.is_relief_tried, start.schedule.retry, start.peak_bytes) = (false, None, 0);

@@ -7,7 +7,7 @@
 //! - `serving`: a body's calls and signals;
 //! - `life`: births, execs and deaths;
 //! - `moving`: driving the state machine of a move;
-//! - `recovering` and `later_images`: replaying it when its host is lost.
+//! - `recovering`, `rewinding` and `later_images`: letting it go on when its host is lost.
 //!
 //! `states` has what the process owns in each of its states, and `timers` its deadlines.
 
@@ -23,6 +23,7 @@ mod later_images;
 mod life;
 mod moving;
 mod recovering;
+mod rewinding;
 mod serving;
 mod states;
 mod stops;

@@ -28,6 +28,8 @@ use crate::memory::Snapshot;
 use crate::placement::outage::{self, Strikes};
 use crate::placement::replay::{Search, await_lack_of_room};
 use crate::record::{Mail, Record};
+use crate::recovery::descriptors::SharedChannels;
+use crate::recovery::effects::Effects;
 use crate::recovery::{Log, Reader};
 
 /// A replay may take twice the CPU time that is in the log, and this much more.
@@ -43,6 +45,7 @@ pub struct Recovery {
     unconfirmed: Vec<Pid>,
     /// A return that waits for room at home. The policy forgets it when a replay begins, and no replay asks for it again.
     waiting_return: Option<Recall>,
+    pub(super) shared_channels: SharedChannels,
 }
 
 /// What a replay starts from.
@@ -66,6 +69,7 @@ struct Attempt {
     lost: NodeId,
     search: Search,
     manner: Manner,
+    rewinding: Rewinding,
     /// The CPU time that the lost body had used since the image. Replays that have failed do not add to it.
     logged_ns: u64,
     /// The node that is asked first.
@@ -77,6 +81,14 @@ struct Attempt {
     has_begun: bool,
     /// Looks for a host: for the next replay, or for one that is at home.
     seeking: JoinSet<()>,
+}
+
+/// One replay is tried first, since only that gives back the time that was lost to work which is ended by a clock.
+#[derive(PartialEq)]
+enum Rewinding {
+    NotNeeded,
+    Wanted,
+    Done,
 }
 
 #[derive(Default)]
@@ -98,6 +110,9 @@ impl Start {
 impl Recovery {
     /// The process is at home again, or its program is over.
     pub fn forget(&mut self) {
+        if self.start.as_ref().is_some_and(|start| start.log.effects().has_made_socket()) {
+            self.shared_channels = SharedChannels::default();
+        }
         (self.start, self.attempt, self.waiting_return) = (None, None, None);
     }
 
@@ -134,10 +149,13 @@ impl Process {
         let Some((store, spec)) = self.job.store.get().zip(self.job.spec.recovery.as_ref()) else { return };
         // The move has withdrawn that call.
         self.recovery.waiting_return = None;
+        let unshared = || self.shared_files.unshared(self.pid);
+        let origin = self.recovery.start.is_none().then(|| self.origin(image, unshared)).flatten();
         let start = self.recovery.start.get_or_insert_with(|| {
+            let effects = Effects::new(self.pid, self.record.wakeup.clone(), origin);
             self.record.peak_bytes.set(0);
             let image = Arc::new(Image { revision: None, ..image.clone() });
-            let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
+            let (log, schedule) = (Arc::new(Log::new(store.clone(), effects)), Schedule::new(spec.image_period));
             let mut files = PinnedFiles::default();
             if let Some(deputy) = self.role.deputy() {
                 files.mark_cut(&deputy.copies);
@@ -203,6 +221,7 @@ impl Process {
             return self.lose(reason);
         };
         start.schedule.cancel();
+        start.log.effects().end_cut(false);
         let (lost, logged_ns) =
             (body.node().clone(), body.report.get().usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
         if !Bug::FrequentLosses.is_planted() {
@@ -217,8 +236,18 @@ impl Process {
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
         let (search, manner, seeking) = (Search::after_loss_of(lost.clone()), Manner::FIRST, JoinSet::new());
         let (wanted, found, stage, has_begun) = (None, None, Stage::Ending, false);
-        self.recovery.attempt =
-            Some(Attempt { lost, search, manner, logged_ns, wanted, found, stage, has_begun, seeking });
+        self.recovery.attempt = Some(Attempt {
+            lost,
+            search,
+            manner,
+            rewinding: Rewinding::NotNeeded,
+            logged_ns,
+            wanted,
+            found,
+            stage,
+            has_begun,
+            seeking,
+        });
         self.look_for_host();
     }
 
@@ -302,7 +331,7 @@ impl Process {
             }
             _ if !matches!(attempt.stage, Stage::Searching) => {}
             Ok(_) if start.stored.as_ref().is_some_and(|stored| stored.is_out_of_reach()) => self.look_for_host(),
-            to => match to.and_then(|to| self.build_again(&to)) {
+            to => match async { self.build_again(&to?).await }.await {
                 Ok(()) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
                 Err(why) => self.fail_recovery(&why),
             },
@@ -310,7 +339,29 @@ impl Process {
         Ok(())
     }
 
-    fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
+    async fn rewind_if_wanted(&mut self) -> anyhow::Result<()> {
+        let Recovery { start: Some(start), attempt: Some(Attempt { rewinding: Rewinding::Wanted, .. }), .. } =
+            &self.recovery
+        else {
+            return Ok(());
+        };
+        let is_done = self.try_rewinding(&start.log.clone()).await?;
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
+        attempt.rewinding = if is_done { Rewinding::Done } else { Rewinding::NotNeeded };
+        if is_done {
+            start.limits = start.latest_limits;
+            (self.recovery.unconfirmed, self.recovery.waiting_return) = Default::default();
+        }
+        Ok(())
+    }
+
+    async fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
+        let rewound = self.rewind_if_wanted().await;
+        // A signal may have ended it meanwhile.
+        if self.threads.are_dying() || !self.record.is_away() {
+            return Ok(());
+        }
+        rewound?;
         let old = self.record.live().context("no body")?;
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
         (attempt.stage, attempt.has_begun) = (Stage::Replaying(start.log.read()?.into()), false);
@@ -325,6 +376,7 @@ impl Process {
         self.record.add_used_away(old.used(None));
         new.start(report.usage, report.resident_bytes);
         new.host.direct.set_log(new.epoch, start.log.clone());
+        let may_rewind = start.log.effects().origin().is_some();
         new.order(Order::Build(Box::new(Plan {
             image: Image { usage: report.usage, ..Image::clone(&start.image) },
             is_precopy: false,
@@ -335,6 +387,7 @@ impl Process {
             pages: None,
             replay: Some(ReplayPlan {
                 cpu_ns: attempt.logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
+                is_optional: may_rewind && attempt.rewinding == Rewinding::NotNeeded,
                 manner: attempt.manner,
                 pages,
             }),
@@ -368,7 +421,8 @@ impl Process {
             }
             return;
         }
-        let Some(attempt) = &mut self.recovery.attempt else { return };
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
+        let may_rewind = attempt.rewinding == Rewinding::NotNeeded && start.log.effects().origin().is_some();
         match (news, &attempt.stage) {
             (News::WantsLog, Stage::Replaying(_)) => {
                 let Stage::Replaying(mut reader) = std::mem::take(&mut attempt.stage) else { return };
@@ -381,6 +435,11 @@ impl Process {
                 }
             }
             (News::Step(_, Step::Failed(trouble)), Stage::Replaying(_)) => self.try_elsewhere(trouble),
+            (News::Diverged(why, _), Stage::Replaying(_)) if may_rewind => {
+                tracing::info!(pid = %self.pid, "it is to be rewound: {why}");
+                attempt.rewinding = Rewinding::Wanted;
+                self.look_for_host()
+            }
             (News::Diverged(why, progress), Stage::Replaying(_)) => match attempt.manner.next(progress) {
                 Some(manner) => {
                     tracing::info!(pid = %self.pid, ?progress, next = ?manner, "its replay begins again: {why}");
@@ -399,8 +458,12 @@ impl Process {
     }
 
     fn end_recovery(&mut self) {
+        let is_rewound = self.recovery.attempt.as_ref().is_some_and(|attempt| attempt.rewinding == Rewinding::Done);
         let (lost, host) = (self.recovery.attempt.take().map(|attempt| attempt.lost), self.job.node_of(&self.record));
-        let reason = self.record.facts.borrow_mut().recovering.take().unwrap_or_default();
+        let mut reason = self.record.facts.borrow_mut().recovering.take().unwrap_or_default();
+        if is_rewound {
+            reason += "; it was rewound to its image, since which it had had no effect";
+        }
         self.job.reports.count(|totals| totals.recovered += 1);
         if host == *self.job.home() {
             let reason = "it was recovered, and no other node would have it".to_owned();

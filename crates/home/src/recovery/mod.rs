@@ -2,6 +2,9 @@
 //!
 //! See `roam_protocol::replay` for the log's two streams, and `process::recovering` for their use.
 
+pub mod descriptors;
+pub mod effects;
+pub mod jvm_counters;
 mod store;
 
 use std::collections::{HashMap, VecDeque};
@@ -9,7 +12,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use roam_net::pages::Memory;
 use roam_net::sealed_pages;
 use roam_protocol::fscache::CacheLease;
@@ -17,6 +20,7 @@ use roam_protocol::link::Order;
 use roam_protocol::replay::{self, Digest, Entries, Entry, Value};
 use serde::de::DeserializeOwned;
 
+use self::effects::Effects;
 use self::store::Segment;
 pub use self::store::Store;
 use crate::fscache::{CacheServer, FilePin};
@@ -32,6 +36,7 @@ const PIECE_BYTES: u64 = 1 << 20;
 pub struct Log {
     store: Arc<Store>,
     state: Mutex<State>,
+    effects: Mutex<Effects>,
 }
 
 #[derive(Default)]
@@ -74,8 +79,12 @@ struct Cursor<T> {
 }
 
 impl Log {
-    pub fn new(store: Arc<Store>) -> Self {
-        Self { store, state: Mutex::default() }
+    pub fn new(store: Arc<Store>, effects: Effects) -> Self {
+        Self { store, state: Mutex::default(), effects: effects.into() }
+    }
+
+    pub fn effects(&self) -> MutexGuard<'_, Effects> {
+        self.effects.lock()
     }
 
     /// Waits for the disk. The memory must not change meanwhile.
@@ -86,6 +95,7 @@ impl Log {
 
     pub fn add_entries(&self, entries: &Entries, cache: &CacheServer) {
         let files: Vec<_> = entries.files.iter().filter_map(|file| Some((*file, cache.pin(*file)?))).collect();
+        self.effects().count_turns(entries.turns);
         self.change(|state| {
             state.unmarked = state.unmarked.checked_sub(entries.marks.into()).context("its host lost count")?;
             ensure!(entries.bytes.len() as u64 <= 4 * PIECE_BYTES, "its host sent too much of its log at once");
@@ -99,6 +109,7 @@ impl Log {
 
     /// To be called before the order is queued.
     pub fn add_order(&self, order: &Order) {
+        self.effects().note_order(order);
         self.change(|state| {
             state.unmarked += 1;
             if state.is_of_use() {
@@ -142,6 +153,12 @@ impl Log {
         state.files[0].clear();
         (state.pages, state.gap) = (Vec::new(), None);
         true
+    }
+
+    /// Drops all that has happened since the image.
+    pub fn clear(&self) {
+        let mut state = self.state.lock();
+        *state = State { pages: std::mem::take(&mut state.pages), gap: state.gap.take(), ..State::default() };
     }
 
     /// For a process whose body is lost. The orders that it had not yet marked come last, for every later replay too.

@@ -115,6 +115,20 @@ impl Packet {
         (self.relative_args & 1 << arg != 0).then(|| path.to_bytes())
     }
 
+    /// For an argument that is a pointer.
+    pub fn is_null(&self, arg: usize) -> bool {
+        self.relative_args & 1 << arg == 0 && self.args[arg] == 0
+    }
+
+    /// Whether an argument points outside the packet, as one into shared memory does.
+    pub fn has_buffer_in_place(&self) -> bool {
+        use roam_abi::table::{Arg, shape};
+        let mut args = shape(self.nr, &self.args).unwrap_or_default().iter().enumerate();
+        args.any(|(at, arg)| {
+            !matches!(arg, Arg::Int | Arg::Fd) && self.relative_args & 1 << at == 0 && self.args[at] != 0
+        })
+    }
+
     /// Its buffers, one after the other.
     pub fn inputs(&self) -> &[u8] {
         &self.inputs.bytes

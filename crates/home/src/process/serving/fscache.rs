@@ -11,11 +11,14 @@ use crate::process::Process;
 
 impl Process {
     /// Before a newborn with these `CLONE_*` flags runs.
-    pub fn handle_kinship(&self, flags: u64) {
+    pub fn handle_kinship(&mut self, flags: u64) {
         let has = |flag: i32| flags & flag as u64 != 0;
         // A runner takes the threads of a process, and no others, to share descriptors and a working directory.
         if [libc::CLONE_FILES, libc::CLONE_FS].iter().any(|flag| has(*flag) != has(libc::CLONE_THREAD)) {
             self.job.cache.stop();
+        }
+        if !has(libc::CLONE_THREAD) {
+            self.share_channels();
         }
     }
 
@@ -31,6 +34,9 @@ impl Process {
 
     /// It has been away, or has just begun a program.
     pub fn survey_descriptors(&mut self, was_away: bool) {
+        if self.role.is_native() {
+            self.survey_channels();
+        }
         let unshared = std::mem::take(&mut self.record.facts.borrow_mut().unshared);
         if was_away {
             self.shared_files = SharedFiles::survey(self.pid, &unshared);
@@ -53,6 +59,7 @@ impl Process {
 
     /// Goes just before the reply to an `open`.
     pub async fn offer_file(&self, tid: Pid, open: &Packet, descriptor: i32) {
+        self.note_opened(tid, descriptor);
         let is_wanted = opens_input(open) && self.recall.is_none() && self.threads[&tid].group == self.pid;
         let Some(body) = self.record.live().filter(|_| is_wanted) else { return };
         self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor).await;
@@ -61,7 +68,10 @@ impl Process {
     /// A thread is entering a call that the job's filter shows.
     pub async fn handle_exposure(&mut self, nr: u64, args: &[u64; 6]) {
         match exposure(nr, args) {
-            Some(Exposure::Descriptors) => self.shared_files = SharedFiles::default(),
+            Some(Exposure::Descriptors) => {
+                self.shared_files = SharedFiles::default();
+                self.share_channels();
+            }
             Some(Exposure::ToCache) => {
                 self.job.cache.stop();
                 Box::pin(self.job.cache.let_go()).await

@@ -5,6 +5,7 @@
 
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns, resolution_ns};
 use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
 use roam_protocol::replay::{Entries, Entry, Manner};
 
 use super::rest::are_at_rest;
@@ -27,6 +28,8 @@ const LEAST_LEAD_NS: u64 = 5 * MS;
 pub struct Kept {
     leader: Tracee,
     unsent: Entries,
+    /// The thread that had the latest input.
+    latest_asker: Option<Pid>,
     /// The reading of the body's CPU clock up to which the log accounts for it.
     logged_ns: u64,
     /// When that clock was last read, and when the log was last sent.
@@ -52,13 +55,16 @@ pub struct Pacer {
 
 impl Kept {
     pub fn new(leader: Tracee) -> Self {
-        let (unsent, looked_ns, sent_ns, rest_look_ns) = Default::default();
-        Self { logged_ns: cpu_ns(&leader), leader, unsent, looked_ns, sent_ns, rest_look_ns }
+        let (unsent, latest_asker, looked_ns, sent_ns, rest_look_ns) = Default::default();
+        Self { logged_ns: cpu_ns(&leader), leader, unsent, latest_asker, looked_ns, sent_ns, rest_look_ns }
     }
 
     pub fn add(&mut self, entry: &Entry) {
         self.add_computing();
         self.unsent.add(entry);
+        if let Entry::Input { tid, .. } = entry {
+            self.unsent.turns += u32::from(self.latest_asker.replace(*tid).is_some_and(|before| before != *tid));
+        }
     }
 
     pub fn add_rest(&mut self, is_at_rest: impl FnOnce(&Tracee) -> bool) {

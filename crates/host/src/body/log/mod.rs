@@ -22,7 +22,7 @@ use roam_protocol::replay::{Digest, Entry, Value};
 use roam_protocol::usage::Usage;
 use rustix::rand::{GetRandomFlags, getrandom};
 
-pub(super) use self::computing::{Kept, Pacer};
+pub(super) use self::computing::Kept;
 pub(super) use self::polling::PollingSites;
 pub(super) use self::replay::Replay;
 use super::Body;

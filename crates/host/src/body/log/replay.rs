@@ -18,13 +18,15 @@ use roam_image::window::Window;
 use roam_net::pages::Memory;
 use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, News, Order, Request};
-use roam_protocol::replay::{self, Digest, Entry, Progress, Value};
+use roam_protocol::replay::{self, Digest, Entry, Progress, ReplayPlan, Value};
 use roam_protocol::sequence::SequenceCounter;
 
+use super::computing::Pacer;
 use super::wakes::Wakes;
-use super::{Kept, Log, Pacer, key_of};
+use super::{Kept, Log, key_of};
 use crate::body::thread::State;
 use crate::body::{Body, Phase};
 use crate::session::Meter;
@@ -38,6 +40,10 @@ const MOMENT_NS: u64 = 2 * MS;
 const CHECK_PERIOD_NS: u64 = 50 * MS;
 /// After so many checks in a row at which every thread was waiting, the replay has stalled.
 const STALLED_CHECKS: u32 = 40;
+/// An optional replay may use twice the CPU time of the entries that it has come to, and this much more.
+const OPTIONAL_SLACK_NS: u64 = 1000 * MS;
+const STALLED: &str = "its replay stalled, with its threads in another order than before";
+const TOO_LONG: &str = "its replay took more than twice as long as the first time";
 
 pub struct Replay {
     entries: VecDeque<Entry>,
@@ -71,10 +77,19 @@ pub struct Replay {
     pacer: Pacer,
     /// The body's CPU time at which the replay is given up.
     cpu_limit_ns: u64,
+    /// Set if it is optional.
+    patience: Option<Patience>,
     /// When the next check is due, and the body's CPU time at the last.
     check: (u64, u64),
     idle_checks: u32,
     alarm_ns: u64,
+}
+
+/// Stricter limits, which hold all along the log.
+struct Patience {
+    cpu_limit_ns: u64,
+    /// In all, not in a row.
+    idle_checks: u32,
 }
 
 #[derive(PartialEq)]
@@ -98,7 +113,8 @@ struct Unsent {
 }
 
 impl Replay {
-    pub fn new(room: Memory, pacer: Pacer, cpu_limit_ns: u64) -> Self {
+    pub fn new(room: Memory, leader: Tracee, plan: &ReplayPlan, used_ns: u64) -> Self {
+        let patience = Patience { cpu_limit_ns: used_ns.saturating_add(OPTIONAL_SLACK_NS), idle_checks: 0 };
         let (entries, first_since_ns, waiting, calls, later, is_stopped, check, idle_checks, alarm_ns) =
             Default::default();
         let supply = Supply::More;
@@ -120,8 +136,9 @@ impl Replay {
             later,
             is_stopped,
             room,
-            pacer,
-            cpu_limit_ns,
+            pacer: Pacer::new(leader, plan.manner),
+            cpu_limit_ns: used_ns.saturating_add(plan.cpu_ns),
+            patience: plan.is_optional.then_some(patience),
             check,
             idle_checks,
             alarm_ns,
@@ -228,6 +245,17 @@ impl Replay {
         self.entries.pop_front()
     }
 
+    /// The same for an entry of computing or of rest.
+    fn pop_pause(&mut self) -> bool {
+        let allowed_ns = self.allowed_for_first_ns();
+        self.patience.iter_mut().for_each(|it| it.cpu_limit_ns = it.cpu_limit_ns.saturating_add(allowed_ns));
+        self.entries.pop_front().is_some()
+    }
+
+    fn allowed_for_first_ns(&self) -> u64 {
+        if let Some(Entry::Computed(ns)) = self.entries.front() { ns.saturating_mul(2) } else { 0 }
+    }
+
     /// For a planted bug: if the entry just taken was the last, and for a thread in a write, that write counts as never made.
     fn forget_last_write(&mut self) -> bool {
         let is_last = self.entries.iter().all(|entry| matches!(entry, Entry::Computed(_) | Entry::Rested));
@@ -325,9 +353,7 @@ impl Body {
                 written.inspect_err(|error| replay.trouble = Some(format!("restoring its image: {error}")))?;
                 Ok(replay.pop().is_some())
             }
-            Some(Entry::Computed(_) | Entry::Rested) => {
-                Ok(self.has_caught_up()? && self.replayed()?.entries.pop_front().is_some())
-            }
+            Some(Entry::Computed(_) | Entry::Rested) => Ok(self.has_caught_up()? && self.replayed()?.pop_pause()),
             Some(&Entry::Call { tid, digest }) => self.match_call(tid, digest).await,
             Some(Entry::Input { tid, key, value }) => {
                 let (tid, key, is_cycles, is_timeout) =
@@ -488,14 +514,18 @@ impl Body {
             (self.meter(Meter::cpu).cpu_ns, self.meter(|it| it.is_runnable()), self.is_held_back());
         let replay = self.replayed()?;
         let (_, before_ns) = std::mem::replace(&mut replay.check, (monotonic_ns() + CHECK_PERIOD_NS, cpu_ns));
-        ensure!(cpu_ns <= replay.cpu_limit_ns, "its replay took more than twice as long as the first time");
+        ensure!(cpu_ns <= replay.cpu_limit_ns, TOO_LONG);
         let is_idle = cpu_ns == before_ns && !is_runnable && !is_held_back;
         replay.idle_checks = if is_idle { replay.idle_checks + 1 } else { 0 };
+        let allowed_ns = replay.allowed_for_first_ns();
+        if let Some(patience) = replay.patience.as_mut().filter(|_| !replay.entries.is_empty()) {
+            patience.idle_checks += u32::from(replay.idle_checks > 1);
+            ensure!(cpu_ns <= patience.cpu_limit_ns.saturating_add(allowed_ns), TOO_LONG);
+            ensure!(patience.idle_checks <= STALLED_CHECKS / 4, STALLED);
+        }
         match replay.entries.front() {
             Some(Entry::Input { value, .. }) if replay.idle_checks > 1 && value.is_only_time() => replay.skip_first(),
-            Some(_) if replay.idle_checks > STALLED_CHECKS => {
-                bail!("its replay stalled, with its threads in another order than before")
-            }
+            Some(_) if replay.idle_checks > STALLED_CHECKS => bail!(STALLED),
             _ => Ok(()),
         }
     }

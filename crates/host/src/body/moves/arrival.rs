@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::body::calls::allocations::Allocations;
 use crate::body::cpu_timers::Timers;
-use crate::body::log::{Log, Pacer, Replay};
+use crate::body::log::{Log, Replay};
 use crate::body::thread::{Thread, Unfinished};
 use crate::body::{Body, Phase};
 use crate::growth;
@@ -151,8 +151,7 @@ impl Body {
                 Some(pages) => session.images.restore(pages, room).await.context("restoring its image")?,
                 None => room,
             };
-            let cpu_limit_ns = image.usage.cpu_ns.saturating_add(replay.cpu_ns);
-            self.log = Log::Replayed(Box::new(Replay::new(room, Pacer::new(leader, replay.manner), cpu_limit_ns)));
+            self.log = Log::Replayed(Box::new(Replay::new(room, leader, replay, image.usage.cpu_ns)));
             return Ok(());
         } else if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;
