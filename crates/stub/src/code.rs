@@ -5,7 +5,7 @@ use roam_protocol::access;
 use roam_protocol::clock::DRIFT_SHIFT;
 
 use crate::answer::{Kind, cache, entry, frame, table};
-use crate::layout::{self, CODE, mailbox, segment};
+use crate::layout::{self, CODE, mailbox, segment, tape};
 
 std::arch::global_asm!(
     include_str!("start.s"),
@@ -14,6 +14,11 @@ std::arch::global_asm!(
     clocks = const layout::CLOCKS - CODE,
     clock_ids = const layout::CLOCK_IDS,
     line = const layout::LINE,
+    tape_count = const tape::ADDRESS - CODE + tape::COUNT,
+    tape_limit = const tape::ADDRESS - CODE + tape::LIMIT,
+    tape_slots = const tape::ADDRESS - CODE + tape::SLOTS,
+    tape_slot_count = const tape::SLOT_COUNT,
+    tape_first_line = const tape::FIRST_LINE,
     drift_shift = const DRIFT_SHIFT,
     doorbell = const segment::DOORBELL,
     state = const mailbox::STATE,
@@ -123,7 +128,7 @@ macro_rules! sites {
 
 sites!(script call called halt halted serve serving served looking delivered end);
 sites!(access changed access_end redirected);
-sites!(clock_gettime gettimeofday time clock_getres getcpu getrandom);
+sites!(clock_gettime taped gettimeofday time clock_getres getcpu getrandom);
 sites!(clock_gettime_tail gettimeofday_tail time_tail functions_end);
 sites!(answer answer_tried answer_locked answer_began answer_saved);
 sites!(answer_exchanged answer_done answer_declined answer_unlocking answer_end);

@@ -3,7 +3,7 @@
 use roam_abi::cpu::{PAGE, bytes_of};
 
 use crate::code;
-use crate::layout::{CODE, SCRIPT, UNINFORMED};
+use crate::layout::{CODE, SCRIPT, tape};
 
 pub fn program() -> Vec<u8> {
     const IDENTITY: u64 = u64::from_le_bytes(*b"\x7fELF\x02\x01\x01\0");
@@ -16,7 +16,7 @@ pub fn program() -> Vec<u8> {
     let header = [IDENTITY, 0, EXECUTABLE_FOR_X86_64, code::halt(), 64, 0, 64 << 32 | 56 << 48, 3];
     let segments = [
         [LOAD | READ_EXECUTE, PAGE, CODE, CODE, len, len, PAGE],
-        [LOAD | READ_WRITE, 0, SCRIPT.start, SCRIPT.start, 0, UNINFORMED + 8 - SCRIPT.start, PAGE],
+        [LOAD | READ_WRITE, 0, SCRIPT.start, SCRIPT.start, 0, tape::ADDRESS + tape::LEN - SCRIPT.start, PAGE],
         [STACK | READ_WRITE, 0, 0, 0, 0, 0, 16],
     ];
     let mut file = [bytes_of(&header), bytes_of(segments.as_flattened())].concat();

@@ -60,6 +60,22 @@ pub const TIMEOUTS: Range<u64> = SCRIPT.end..SCRIPT.end + 16 * MAX_THREADS;
 /// In a body: a word that the runner sets, and that the stub clears whenever it reads a clock or answers a call.
 pub const UNINFORMED: u64 = TIMEOUTS.end + 64;
 
+/// In a body: where the stub notes its clock readings for the log of `--recover`. It has no room until the runner gives it some.
+pub mod tape {
+    use super::{CLOCK_IDS, PAGE, UNINFORMED};
+
+    pub const ADDRESS: u64 = UNINFORMED.next_multiple_of(PAGE) + PAGE;
+    /// Offsets. How many readings there have been, and how many there may be.
+    pub const COUNT: u64 = 0;
+    pub const LIMIT: u64 = 8;
+    /// A ring. Each has the seconds in eight bytes, and then the nanoseconds and the clock's ID in four each.
+    pub const SLOTS: u64 = 64;
+    pub const SLOT_COUNT: u64 = 512;
+    pub const LEN: u64 = (SLOTS + 16 * SLOT_COUNT).next_multiple_of(PAGE);
+    /// Such a body finds its clocks from this `LINE` on, and none before.
+    pub const FIRST_LINE: u64 = CLOCK_IDS;
+}
+
 /// Each thread of a deputy has its own scratch memory, for the buffers of its calls.
 pub const SCRATCH: u64 = CODE + SCRATCH_STRIDE;
 pub const SCRATCH_STRIDE: u64 = 256 << 20;

@@ -3,12 +3,37 @@
 function clock_gettime
     cmp edi, {clock_ids}
     jae .Lask_clock_gettime
-    read_clock .Lask_clock_gettime
+    read_clock .Lonto_tape
     mov rsi, [rsp - 16]
     mov [rsi], rax
     mov [rsi + 8], rdx
     xor eax, eax
     ret
+.Lonto_tape:
+    cmp rdi, {clock_ids}
+    jae .Lask_clock_gettime
+    mov r8, [rip + roam_stub_start + {tape_count}]
+    cmp r8, [rip + roam_stub_start + {tape_limit}]
+    jae .Lask_clock_gettime
+    add edi, {tape_first_line}
+    read_clock .Lnot_for_tape
+    mov rsi, [rsp - 16]
+    mov [rsi], rax
+    mov [rsi + 8], rdx
+    and r8d, {tape_slot_count} - 1
+    shl r8d, 4
+    lea r9, [rip + roam_stub_start + {tape_slots}]
+    mov [r9 + r8], rax
+    mov [r9 + r8 + 8], edx
+    mov edx, [rsp - 8]
+    mov [r9 + r8 + 12], edx
+    xor eax, eax
+    inc qword ptr [rip + roam_stub_start + {tape_count}]
+site taped
+    ret
+.Lnot_for_tape:
+    mov rdi, [rsp - 8]
+    jmp .Lask_clock_gettime
 
 function gettimeofday
     test rsi, rsi

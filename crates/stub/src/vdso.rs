@@ -79,7 +79,7 @@ fn jump_at(address: u64, vdso: u64, entries: &Entries) -> Option<u64> {
 }
 
 /// Takes a thread that is inside a stand-in back to the vDSO's entry point, which means the same on every node.
-/// One that has had its answer from the runner returns instead: that answer may be in a log, and a replay would use it.
+/// One that has had its answer from the runner, or has noted it on the tape, returns instead: that answer may be in a log, and a replay would use it.
 /// `read` gives the three words at an address of the thread's.
 pub fn undo<E>(
     registers: Registers,
@@ -94,7 +94,7 @@ pub fn undo<E>(
     if !(code::clock_gettime()..code::functions_end()).contains(&rip) {
         return Ok(registers);
     }
-    if read(rip - 2)?[0].to_le_bytes().starts_with(CALL_AND_RETURN) {
+    if rip == code::taped() || read(rip - 2)?[0].to_le_bytes().starts_with(CALL_AND_RETURN) {
         return Ok(Registers { rip: read(registers.rsp)?[0], rsp: registers.rsp.wrapping_add(8), ..registers });
     }
     let index = match rip {

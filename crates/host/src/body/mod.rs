@@ -20,7 +20,6 @@ mod thread;
 mod views;
 mod waking;
 
-use roam_protocol::replay::Entry;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -245,8 +244,7 @@ impl Body {
             let Some(urgent) = replay.sort(order, self.pid)? else { return Ok(()) };
             order = urgent;
         } else if order.is_logged(self.pid) || matches!((&order, &self.phase), (Order::Run, Phase::Arriving)) {
-            self.note_rest(None);
-            self.log.add(|| Entry::Mark);
+            self.mark(&order).await?;
         }
         self.obey(order, child).await
     }

@@ -10,18 +10,23 @@ use roam_faults::Bug;
 use roam_os::clock::now_ns;
 use roam_os::shared::SharedWords;
 use roam_protocol::clock::{HomeClock, Stamp};
-use roam_stub::layout::LINE;
+use roam_stub::layout::{LINE, tape};
 
 pub struct Clock {
     home: RefCell<HomeClock>,
-    /// `None` if the stubs are to ask the runner.
-    page: Option<SharedWords>,
+    page: SharedWords,
+    /// Where in it the clocks begin.
+    first_line: u64,
 }
 
 impl Clock {
-    pub fn new(is_published: bool) -> io::Result<(Self, OwnedFd)> {
+    /// Unless readings `are_free`, the stubs take only those that they can note on a tape.
+    pub fn new(are_free: bool) -> io::Result<(Self, OwnedFd)> {
         let (page, descriptor) = SharedWords::published(PAGE as usize)?;
-        Ok((Self { home: RefCell::default(), page: is_published.then_some(page) }, descriptor))
+        Ok((
+            Self { home: RefCell::default(), page, first_line: if are_free { 0 } else { tape::FIRST_LINE } },
+            descriptor,
+        ))
     }
 
     pub fn observe(&self, stamp: &Stamp) {
@@ -54,10 +59,10 @@ impl Clock {
     /// Readers need no lock. They take the time, the offset and the floor, in that order, so one that finds a lowered
     /// offset finds its floor too.
     fn publish(&self, home: &HomeClock) {
-        let Some(page) = &self.page else { return };
         for (clock, line) in home.lines() {
-            page.word(clock as u64 * LINE + 8).store(line.floor_ns, Release);
-            page.word(clock as u64 * LINE).store(line.offset_ns as u64, Release);
+            let at = (self.first_line + clock as u64) * LINE;
+            self.page.word(at + 8).store(line.floor_ns, Release);
+            self.page.word(at).store(line.offset_ns as u64, Release);
         }
     }
 

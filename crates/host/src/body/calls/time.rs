@@ -68,7 +68,7 @@ impl Body {
             libc::SYS_clock_gettime => {
                 let ns = match self.given_time(tid, notice, args[0] as i32)? {
                     None => self.cpu_clock_ns(tid, notice).transpose()?,
-                    ns => ns,
+                    ns => self.offer_tape(tid).await.map(|()| ns)?,
                 };
                 ns.map(|ns| put(args[1], &[ns / NS_PER_S, ns % NS_PER_S], 0))
             }

@@ -9,6 +9,7 @@ use roam_protocol::Pid;
 use roam_protocol::replay::{Entries, Entry, Manner};
 
 use super::rest::are_at_rest;
+use super::tape::Tape;
 
 const MS: u64 = 1_000_000;
 /// Less computing than this is left for a later entry, and the CPU clock is read no more often.
@@ -28,6 +29,9 @@ const LEAST_LEAD_NS: u64 = 5 * MS;
 pub struct Kept {
     leader: Tracee,
     unsent: Entries,
+    pub(super) tape: Option<Tape>,
+    /// How often it has asked the runner for the time when it could have had a tape.
+    pub(super) readings: u64,
     /// The thread that had the latest input.
     latest_asker: Option<Pid>,
     /// The reading of the body's CPU clock up to which the log accounts for it.
@@ -56,7 +60,17 @@ pub struct Pacer {
 impl Kept {
     pub fn new(leader: Tracee) -> Self {
         let (unsent, latest_asker, looked_ns, sent_ns, rest_look_ns) = Default::default();
-        Self { logged_ns: cpu_ns(&leader), leader, unsent, latest_asker, looked_ns, sent_ns, rest_look_ns }
+        Self {
+            logged_ns: cpu_ns(&leader),
+            leader,
+            unsent,
+            tape: None,
+            readings: 0,
+            latest_asker,
+            looked_ns,
+            sent_ns,
+            rest_look_ns,
+        }
     }
 
     pub fn add(&mut self, entry: &Entry) {
@@ -90,7 +104,9 @@ impl Kept {
         std::mem::take(&mut self.unsent)
     }
 
+    /// And the tape's readings. They prove the computing before them, so only that after the last is logged.
     fn add_computing(&mut self) {
+        let since_reading_ns = self.tape.as_mut().and_then(|tape| tape.take(|entry| self.unsent.add(&entry)));
         let now_ns = monotonic_ns();
         if now_ns < self.looked_ns + GRAIN_NS {
             return;
@@ -99,7 +115,7 @@ impl Kept {
         let computed_ns = cpu_ns(&self.leader).saturating_sub(self.logged_ns);
         if computed_ns >= GRAIN_NS {
             self.logged_ns += computed_ns;
-            self.unsent.add(&Entry::Computed(computed_ns));
+            self.unsent.add(&Entry::Computed(computed_ns.min(since_reading_ns.unwrap_or(u64::MAX))));
         }
     }
 }

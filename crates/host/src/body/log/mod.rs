@@ -4,30 +4,34 @@
 //! the runner as the first run did.
 
 mod computing;
+mod key;
 mod polling;
 mod replay;
 mod rest;
+mod tape;
 mod wakes;
 
 use std::fmt::Display;
 
 use anyhow::{bail, ensure};
-use roam_abi::shape::Arg;
-use roam_abi::table;
 use roam_faults::Bug;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
-use roam_protocol::link::{Request, ToHome};
+use roam_protocol::link::{Order, Request, ToHome};
 use roam_protocol::replay::{Digest, Entry, Value};
 use roam_protocol::usage::Usage;
 use rustix::rand::{GetRandomFlags, getrandom};
 
 pub(super) use self::computing::Kept;
+use self::key::key_of;
 pub(super) use self::polling::PollingSites;
 pub(super) use self::replay::Replay;
+use self::tape::Tape;
 use super::Body;
 
 const MOST_RANDOM_BYTES: u64 = 1 << 20;
+/// Mapping a tape takes about as long as this many readings from the runner.
+const READINGS_BEFORE_TAPE: u64 = 16;
 
 pub(super) enum Log {
     None,
@@ -78,20 +82,15 @@ impl Log {
 
     pub fn add_call(&mut self, tid: Pid, request: &Request) {
         self.add(|| Entry::Call { tid, digest: Digest::of_request(request) });
+        if let (Self::Kept(Kept { tape: Some(tape), .. }), Request::Clone { .. }) = (self, request) {
+            tape.stop();
+        }
     }
 
     /// For a call that the runner has answered from what it knows of home's files.
     pub fn add_answer(&mut self, tid: Pid, notice: &Notice, value: impl FnOnce() -> Value) {
         self.add(|| Entry::Input { tid, key: key_of(notice), value: value() });
     }
-}
-
-/// The call and its plain arguments. Where its buffers lie does not matter.
-pub(super) fn key_of(&Notice { nr, args, .. }: &Notice) -> u32 {
-    let shape = table::shape(nr, &args).unwrap_or_default();
-    let plain: [u64; 6] =
-        std::array::from_fn(|at| if matches!(shape.get(at), Some(Arg::Int | Arg::Fd)) { args[at] } else { 0 });
-    Digest::of(&(nr, plain)).key()
 }
 
 impl Body {
@@ -104,6 +103,36 @@ impl Body {
             self.session.outbox.send(ToHome::Log { epoch: self.handle.epoch, entries, positions });
         }
         None
+    }
+
+    /// To be called before a logged order is obeyed.
+    pub(super) async fn mark(&mut self, order: &Order) -> anyhow::Result<()> {
+        self.note_rest(None);
+        // Or the readings that it takes until it is stopped would come after the order.
+        if matches!(self.log, Log::Kept(Kept { tape: Some(_), .. }))
+            && matches!(order, Order::Signals { .. } | Order::Freeze { .. })
+            && self.threads.len() == 1
+        {
+            self.park_all().await?;
+        }
+        self.log.add(|| Entry::Mark);
+        Ok(())
+    }
+
+    /// For a thread that is being told the time. It may be left parked.
+    pub(super) async fn offer_tape(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let is_free = self.threads.len() == 1 && self.departure.is_none() && self.page_file.is_none();
+        let (tracee, is_limited) = (self.tracee(tid)?, self.allocations.is_limited());
+        let (Log::Kept(kept), true) = (&mut self.log, is_free) else { return Ok(()) };
+        kept.readings += 1;
+        kept.tape.iter_mut().for_each(Tape::give_room);
+        if kept.readings == READINGS_BEFORE_TAPE && !is_limited {
+            self.park(tid).await?;
+            if let Log::Kept(kept) = &mut self.log {
+                kept.tape = Tape::map(&tracee, tid, self.session.clone()).await.ok();
+            }
+        }
+        Ok(())
     }
 
     /// What the thread is to be given: `fresh`, or in a replay what it was given before.
