@@ -18,33 +18,42 @@ const SWEEP_BYTES: u64 = MOST_DELETED_BYTES / 8;
 
 /// Where a body maps copies, and of what.
 #[derive(Clone, Default)]
-pub struct MappedCopies(Vec<(Range<u64>, Arc<Source>)>);
+pub struct MappedCopies {
+    parts: Vec<(Range<u64>, Arc<Source>)>,
+    /// Their servers have been asked since the call returned whose reply is about to be sent.
+    pub are_confirmed: bool,
+}
 
 impl MappedCopies {
     pub fn add(&mut self, range: Range<u64>, source: Arc<Source>) {
-        self.0.push((range, source));
+        self.parts.push((range, source));
     }
 
     /// That range has been unmapped, or mapped anew.
     pub fn remove(&mut self, gone: &Range<u64>) {
-        for (range, source) in self.0.extract_if(.., |(range, _)| overlaps(range, gone)).collect::<Vec<_>>() {
+        for (range, source) in self.parts.extract_if(.., |(range, _)| overlaps(range, gone)).collect::<Vec<_>>() {
             let left = ranges::subtract(&[range], std::slice::from_ref(gone));
-            self.0.extend(left.into_iter().map(|range| (range, source.clone())));
+            self.parts.extend(left.into_iter().map(|range| (range, source.clone())));
         }
     }
 
     pub fn sources(&self) -> impl Iterator<Item = &Arc<Source>> {
-        self.0.iter().map(|(_, source)| source)
+        self.parts.iter().map(|(_, source)| source)
     }
 
     pub fn source_at(&self, address: u64) -> Option<&Arc<Source>> {
-        self.0.iter().rfind(|(range, _)| range.contains(&address)).map(|(_, source)| source)
+        self.parts.iter().rfind(|(range, _)| range.contains(&address)).map(|(_, source)| source)
     }
 
     /// Where it maps files that have changed.
     pub fn stale(&self) -> Ranges {
-        let stale = self.0.iter().filter(|(_, source)| source.has_changed());
+        let stale = self.parts.iter().filter(|(_, source)| source.has_changed());
         stale.fold(Ranges::new(), |all, (range, _)| ranges::union(&all, std::slice::from_ref(range)))
+    }
+
+    /// Whether what the body is about to be told could be newer than one of them.
+    pub fn are_in_doubt(&mut self) -> bool {
+        !std::mem::take(&mut self.are_confirmed) && self.sources().any(|source| source.held.is_in_doubt())
     }
 
     /// Whether a page of one may have to be read from a file server.
@@ -55,7 +64,7 @@ impl MappedCopies {
     /// Where the image has one file and the deputy another, since the host could not follow an `mmap` over the first.
     pub fn replaced(&self, image: &Image) -> Ranges {
         let mut replaced = Ranges::new();
-        for (range, source) in &self.0 {
+        for (range, source) in &self.parts {
             let from = image.mappings.partition_point(|mapping| mapping.range.end <= range.start);
             for mapping in image.mappings[from..].iter().take_while(|mapping| mapping.range.start < range.end) {
                 if matches!(mapping.backing, Backing::File { file, .. } if file != source.id) {
@@ -71,7 +80,7 @@ impl MappedCopies {
     /// written to them. Only the files that `is_suspect` picks are looked at.
     pub async fn truncated(&self, image: &Image, is_suspect: impl Fn(&Source) -> bool) -> Ranges {
         let mut truncated = Ranges::new();
-        for (range, source) in self.0.iter().filter(|(_, source)| is_suspect(source)) {
+        for (range, source) in self.parts.iter().filter(|(_, source)| is_suspect(source)) {
             // If a file has shrunk unseen, the return fails on its pages.
             let Ok(len) = source.least_len().await else { continue };
             for Mapping { range: part, backing, .. } in image.mappings.iter().filter(|it| overlaps(&it.range, range)) {

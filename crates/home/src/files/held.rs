@@ -8,13 +8,15 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, OnceLock, Weak};
 
+use roam_net::blob::{Blob, Place};
 use roam_os::canary::Canary;
 use roam_os::locked::Locked;
-use roam_os::writers;
+use roam_os::writers::{self, Drops};
 use roam_protocol::image::FileId;
 use tokio::sync::Mutex;
 
 use super::mapped::{Identity, Mapped, Stamp, Version};
+use super::server::Remote;
 
 /// For one file. Further parts of it share one that covers it all.
 const MOST_CANARIES: usize = 64;
@@ -46,12 +48,25 @@ pub struct Held {
     /// How often it has been opened or read at home, and how many of those came before its server was last asked about it.
     pub(super) uses: Locked<u64>,
     pub(super) confirmed_uses: Locked<u64>,
+    /// Set if it is on a server, and a body has a copy for a shared mapping.
+    pages: OnceLock<Arc<CachedPages>>,
     /// Locked while one is being placed, so that processes which leave together share it.
     canaries: Mutex<Vec<Canary>>,
     /// The least that `note_length` has found.
     least_len: Locked<Option<u64>>,
     /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
     pub file: Mapped,
+}
+
+/// The pages that home's kernel has of a server's file. They are what a mapping at home shows, and change only by being dropped.
+struct CachedPages {
+    /// Kept, since each `open` may drop them all.
+    opened: Arc<Remote<Arc<File>>>,
+    drops: Drops,
+    /// The drops from before they were last found to be those of the copy.
+    same_at: Locked<Option<Drops>>,
+    differ: Locked<bool>,
+    comparing: Arc<Mutex<()>>,
 }
 
 impl Watch {
@@ -64,9 +79,9 @@ impl Watch {
     pub fn hold(self: &Arc<Self>, file: &Mapped) -> Arc<Held> {
         let mut known = self.held.borrow_mut();
         known.upgrade().unwrap_or_else(|| {
-            let (watch, file, (copied, opened, uses, confirmed_uses, canaries, least_len)) =
+            let (watch, file, (copied, opened, uses, confirmed_uses, pages, canaries, least_len)) =
                 (self.clone(), file.clone(), Default::default());
-            let held = Arc::new(Held { file, watch, copied, opened, uses, confirmed_uses, canaries, least_len });
+            let held = Arc::new(Held { file, watch, copied, opened, uses, confirmed_uses, pages, canaries, least_len });
             *known = Arc::downgrade(&held);
             held
         })
@@ -96,12 +111,13 @@ impl Held {
     /// Whether it still has the bytes that were copied, as far as home's kernel knows. Asks no server.
     pub(super) fn is_intact(&self, has_lost_writer: bool) -> bool {
         let has_strangers = |own: bool| has_lost_writer || self.writers() > own.into();
-        if self.watch.is_guarded.get() {
+        if self.watch.is_guarded.get() && (self.file.server.is_local() || has_strangers(false)) {
             return !has_strangers(false);
         }
         // The first store through a mapping that has gone again has changed the file's times, where any does.
         let may_differ = writers::is_mapped_for_stores(self.file.place.as_fd())
             || self.file.server.hides_mapped_writes() && has_strangers(self.file.is_writer)
+            || self.pages.get().is_some_and(|pages| pages.differ.get())
             || self.file.cached_version().is_some_and(|version| version.stamp() != self.watch.stamp);
         !may_differ || self.has_same_bytes()
     }
@@ -116,6 +132,54 @@ impl Held {
         len <= MOST_COMPARED_BYTES
             && self.file.local_version().is_some_and(|version| version.len == len)
             && self.copied.get().is_none_or(is_same)
+    }
+
+    /// From now on `is_in_doubt` tells of each page that home's kernel drops. Fails unless mappings show just those pages.
+    pub(super) async fn follow_pages(&self) -> io::Result<()> {
+        if self.pages.get().is_none() {
+            let (file, server, drops) = (self.file.clone(), &self.file.server, Drops::of(self.file.place.as_fd())?);
+            let opening = server.open(move || {
+                let opened = Some(file.open()?).filter(|opened| writers::is_mapped_from_clients_cache(opened));
+                opened.map(Arc::new).ok_or(io::ErrorKind::Unsupported.into())
+            });
+            let (opened, (same_at, differ, comparing)) = (server.unless_stalled(0, opening).await?, Default::default());
+            let _ = self.pages.set(Arc::new(CachedPages { opened, drops, same_at, differ, comparing }));
+        }
+        Ok(())
+    }
+
+    pub(super) fn follows_pages(&self) -> bool {
+        self.pages.get().is_some()
+    }
+
+    /// Whether a page may have come back from its server with other bytes than were copied.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_behind = |pages: &Arc<CachedPages>| pages.same_at.get() < Some(pages.drops.now());
+        self.pages.get().is_some_and(is_behind) && self.copied.get().is_some() && !self.watch.has_changed()
+    }
+
+    /// Settles the doubts that there are now, so that `is_intact` can tell. A task of its own does that, even if nobody waits.
+    pub(super) async fn compare_pages(&self) {
+        let Some(pages) = self.pages.get() else { return };
+        let drops = Some(pages.drops.now());
+        while self.is_in_doubt() && pages.same_at.get() < drops && !pages.differ.get() {
+            self.begin_comparing();
+            drop(pages.comparing.lock().await);
+        }
+    }
+
+    pub(super) fn begin_comparing(&self) -> Option<()> {
+        let (pages, id, server) = (self.pages.get()?.clone(), self.copied.get()?, self.file.server.clone());
+        let (turn, drops) = (pages.comparing.clone().try_lock_owned().ok()?, pages.drops.now());
+        tokio::spawn(async move {
+            let name = move |file: &Arc<File>| Ok(Blob::of(Place::file(file.clone(), id.len), id.audience)?.id);
+            match server.unless_stalled(id.len, pages.opened.clone().run(name)).await {
+                Ok(name) if name == id => pages.same_at.set(Some(drops)),
+                _ => pages.differ.set(true),
+            }
+            drop(turn);
+        });
+        Some(())
     }
 
     /// From now on `cut_to` tells just which of the pages at these offsets a truncation has reached. Not so on a server,

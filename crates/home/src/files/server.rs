@@ -134,8 +134,14 @@ impl<T: Send + Sync> Remote<T> {
         self: Arc<Self>,
         work: impl FnOnce(&T) -> io::Result<R> + Send + 'static,
     ) -> io::Result<R> {
-        let server = self.server.clone();
-        server.unless_stalled(0, server.run(move || work(self.value.as_ref().expect("there until the drop")))).await
+        self.server.clone().unless_stalled(0, self.run(work)).await
+    }
+
+    pub async fn run<R: Send + 'static>(
+        self: Arc<Self>,
+        work: impl FnOnce(&T) -> io::Result<R> + Send + 'static,
+    ) -> io::Result<R> {
+        self.server.clone().run(move || work(self.value.as_ref().expect("there until the drop"))).await
     }
 }
 

@@ -9,6 +9,7 @@ use super::mapped::{Identity, Mapped, SETTLED_S, Version};
 use roam_os::locked::Locked;
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use parking_lot::ReentrantMutex;
-use roam_os::writers::may_have_writers;
+use roam_os::writers::{self, may_have_writers};
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
 /// How soon a process that makes no calls is told of a change that raises no event.
@@ -82,7 +83,7 @@ impl Watches {
 
     /// Counts any writer as a change, as a shared mapping needs. That takes a watch, and a file that has no writer now.
     pub async fn guard(&self, file: &Mapped) -> Option<Arc<Held>> {
-        let version = file.local_version()?;
+        let Some(version) = file.local_version() else { return self.guard_on_server(file).await };
         let opening = file.with_open(|opened| Ok(!may_have_writers(&opened)));
         file.server.unless_stalled(0, opening).await.ok()?.then_some(())?;
         let watch = self.add(file, version, WatchFlags::OPEN).await.ok()?;
@@ -91,11 +92,25 @@ impl Watches {
         Some(watch.hold(file))
     }
 
+    /// What other clients write reaches a mapping at home only through pages that have been dropped.
+    async fn guard_on_server(&self, file: &Mapped) -> Option<Arc<Held>> {
+        let version = file.version().await.ok().filter(Version::is_settled)?;
+        let watch = self.add(file, version, WatchFlags::OPEN | WatchFlags::ACCESS).await.ok()?;
+        let held = watch.hold(file);
+        held.follow_pages().await.ok()?;
+        (writers::count(file.place.as_fd()).ok()? <= 0).then(|| watch.is_guarded.set(true))?;
+        Some(held)
+    }
+
     /// Whether the file is as it was copied, or can be copied. If that could end without an event, it becomes a suspect.
     pub fn look_at(&self, held: &Arc<Held>, has_lost_writer: bool) -> bool {
         let _looking = self.looking.lock();
         // In this order, so that a writer who leaves in between is not missed.
-        let is_suspect = held.writers() > 0 || held.file.is_served_data();
+        let is_suspect = held.writers() > 0 || held.file.is_served_data() || held.follows_pages();
+        if held.is_in_doubt() {
+            self.writes.fetch_add(1, SeqCst);
+            held.begin_comparing();
+        }
         let (is_intact, mut suspects) = (held.is_intact(has_lost_writer), self.suspects.borrow_mut());
         if !is_suspect {
             suspects.remove(&Arc::as_ptr(held).addr());
@@ -107,6 +122,7 @@ impl Watches {
 
     /// FUSE can give a reader new bytes while the file's cached status is still the old one. So after each use, its server is asked.
     pub async fn ask_server(&self, held: &Held) {
+        self.compare_pages(held).await;
         let uses = held.uses.get();
         if held.confirmed_uses.get() < uses && held.file.is_served_data() {
             let answer = tokio::time::timeout(SERVER_PATIENCE, held.file.servers_version()).await;
@@ -114,6 +130,16 @@ impl Watches {
                 self.end(held.file.identity);
             }
             held.confirmed_uses.update(|confirmed| confirmed.max(uses));
+        }
+    }
+
+    /// Counts the file as changed if the pages that home's kernel has dropped by now come back with other bytes.
+    pub async fn compare_pages(&self, held: &Held) {
+        if held.is_in_doubt() {
+            held.compare_pages().await;
+            if !held.is_intact(false) {
+                self.end(held.file.identity);
+            }
         }
     }
 
@@ -195,7 +221,7 @@ impl Watches {
         self.stale.borrow().iter().filter_map(Weak::upgrade).for_each(|held| held.note_length());
     }
 
-    /// Rises whenever a file has been marked as changed.
+    /// Rises whenever a file has been marked as changed, or found in doubt.
     pub fn writes(&self) -> u64 {
         self.writes.load(SeqCst)
     }

@@ -17,6 +17,7 @@ pub(super) type Field = (&'static str, &'static str);
 pub(super) enum Last {
     Counter,
     Number,
+    Pointer,
 }
 
 /// From a thread to its array of open files.
@@ -113,8 +114,10 @@ impl Types {
         let (name, signature) = (types.name("counter"), types.add("", &[prototype, number]));
         let atomic = types.add("", &[structure | 1, 4, name, number, 0]);
         for (at, (name, field)) in fields.iter().enumerate() {
-            let (kind, field) =
-                (if at + 1 == fields.len() { [atomic, number][last as usize] } else { address }, types.name(field));
+            let (kind, field) = (
+                if at + 1 == fields.len() { [atomic, number, address][last as usize] } else { address },
+                types.name(field),
+            );
             let id = types.add(name, &[structure | 1, 8, field, kind, 0]);
             types.structures.push(id);
         }

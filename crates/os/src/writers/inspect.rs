@@ -1,15 +1,53 @@
-//! What the kernel knows of an open file on an overlay, and tells no system call. See `counter`.
+//! What the kernel knows of an open file on a server or an overlay, and tells no system call. See `counter`.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::LazyLock;
+use std::time::Duration;
+
+use rustix::fs::StatxAttributes;
+use rustix::time::{ClockId, clock_getres};
 
 use super::counter::{Field, Last, load, run};
+use crate::bpf::{self, CALL, EXIT, RAW_TRACEPOINT, op};
+use crate::task::cached_status;
 
 type Program = LazyLock<io::Result<OwnedFd>>;
 
 const INODE: Field = ("file", "f_inode");
 const PRIVATE: Field = ("file", "private_data");
+
+/// Whether anybody has locked it since it was last read in from its server.
+pub fn has_had_locks(file: BorrowedFd) -> io::Result<bool> {
+    static LOCKS: Program = LazyLock::new(|| load(&[INODE, ("inode", "i_flctx")], Last::Pointer));
+    Ok(run(&LOCKS, file)? != 0)
+}
+
+/// Whether FUSE would ask its daemon for the size or the time of the last write, before a read.
+pub fn fuse_doubts_status(file: BorrowedFd) -> io::Result<bool> {
+    static DOUBTED: Program = LazyLock::new(|| load(&[INODE, ("fuse_inode", "inval_mask")], Last::Number));
+    Ok(run(&DOUBTED, file)? as u32 & (libc::STATX_SIZE | libc::STATX_MTIME) != 0)
+}
+
+/// How long it is until FUSE would ask in any case. Weeks may be taken for less.
+pub fn fuse_believes_status_for(file: BorrowedFd) -> io::Result<Duration> {
+    const JIFFIES64: i32 = 118;
+    static END: Program = LazyLock::new(|| load(&[INODE, ("fuse_inode", "i_time")], Last::Number));
+    static NOW: Program =
+        LazyLock::new(|| bpf::load(RAW_TRACEPOINT, &[op(CALL, 0, 0, 0, JIFFIES64), op(EXIT, 0, 0, 0, 0)]));
+    let (end, now) = (run(&END, file)?, run(&NOW, file)?);
+    let ticks = if end == 0 { 0 } else { end.wrapping_sub(now).max(0) as u32 };
+    Ok(Duration::from_nanos(clock_getres(ClockId::MonotonicCoarse).tv_nsec as u64) * ticks)
+}
+
+/// Whether this opening is known to read by way of the kernel's cache. A daemon can ask to see each read, or name another file for them.
+pub fn fuse_uses_cache(file: BorrowedFd) -> bool {
+    const KEEP_CACHE: i32 = 1 << 1;
+    const ONLY_FOR_WRITERS: i32 = 1 << 5 | 1 << 6;
+    static FLAGS: Program = LazyLock::new(|| load(&[PRIVATE, ("fuse_file", "open_flags")], Last::Number));
+    run(&FLAGS, file).is_ok_and(|flags| flags & !(KEEP_CACHE | ONLY_FOR_WRITERS) == 0)
+        && cached_status(file, "").is_ok_and(|status| !status.stx_attributes.contains(StatxAttributes::DAX))
+}
 
 /// For a file of an overlay that has just been opened: whether the layer's own file is on a disk or in an image, and has no writer.
 /// The overlay does not count a writer that has only a mapping left.

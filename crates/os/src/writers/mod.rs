@@ -1,6 +1,7 @@
 //! Whether anybody could write to a file without opening it first.
 
 mod counter;
+mod drops;
 pub mod inspect;
 
 use std::fs::File;
@@ -9,6 +10,7 @@ use std::os::fd::AsFd;
 use rustix::io::Errno;
 
 pub use self::counter::{count, is_mapped_for_stores};
+pub use self::drops::Drops;
 
 const ZFS: i64 = 0x2fc1_2fc1;
 /// Those on which every writer is this kernel's, and is counted for as long as its descriptor or mapping lasts.
@@ -27,6 +29,14 @@ const IMAGES: [i64; 2] = [0x7371_7368, 0xe0f5_e1e2];
 pub fn is_changed_only_here(file: impl AsFd) -> bool {
     let is_local = |kind| COUNTING.contains(&kind) || IMAGES.contains(&kind) || kind == libc::OVERLAYFS_SUPER_MAGIC;
     rustix::fs::fstatfs(file).is_ok_and(|system| is_local(system.f_type))
+}
+
+/// Whether it is a server's file, whose mappings change only when this kernel drops its pages. The server may be asked.
+pub fn is_mapped_from_clients_cache(file: impl AsFd) -> bool {
+    rustix::fs::fstatfs(&file).is_ok_and(|system| match system.f_type {
+        libc::FUSE_SUPER_MAGIC => inspect::fuse_uses_cache(file.as_fd()),
+        kind => kind == libc::NFS_SUPER_MAGIC,
+    })
 }
 
 /// Whether a write through a mapping may leave the file's times as they are, whatever was done before.

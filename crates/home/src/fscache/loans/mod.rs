@@ -1,6 +1,6 @@
 //! Loans: short cache leases on one process's open file, where events alone cannot tell of every change.
 //!
-//! That is so on an overlay, and for a file that the process has open for writing too. Before each batch leaves for
+//! That is so on a server, on an overlay, and for a file that the process has open for writing too. Before each batch leaves for
 //! a host, the keeper looks at what its own kernel knows of the files on loan there. So the host is no further behind than home.
 
 mod opening;
@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use roam_os::writers::Drops;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheLease, CachedFile, Grant};
 use roam_protocol::input::{Contents, LoanRequest};
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 use tokio::time::Instant;
 
-use self::opening::{Opening, TERM, Terms};
+use self::opening::{Opening, Terms};
 use super::CacheClient;
 use crate::files::inotify::{Client, Inotify, PAUSE};
 use crate::files::mapped::Version;
@@ -42,7 +43,7 @@ pub struct Loans {
 struct State {
     /// By the address of the client, which each loan holds.
     by_host: HashMap<usize, Vec<Loan>>,
-    contents: HashMap<Version, Contents>,
+    contents: HashMap<(Version, Option<Drops>), Contents>,
     /// For each host.
     openings: HashMap<(usize, Contents), (Version, Openings)>,
     last_number: u64,
@@ -91,7 +92,7 @@ impl Loans {
         let (running, began, examined) = (self.begin(host, &opening).await?, Instant::now(), opening.clone());
         let examining = opening.server.run(move || Ok(examined.examine()));
         let terms = opening.server.unless_stalled(0, examining).await??;
-        let (mut state, end) = (self.state.lock(), began + TERM);
+        let (mut state, end) = (self.state.lock(), began + terms.term);
         self.read_events(&mut state);
         let lease = state.note_opening(running.host, opening, &terms).loan(running.number);
         let mut loans = state.by_host.get_mut(&running.host).into_iter().flatten();
@@ -136,7 +137,7 @@ impl Loans {
             None => return,
         };
         let over = |(number, opening, (_, version, end)): (u64, Arc<Opening>, (_, _, _))| {
-            (Instant::now() >= end || opening.check(version).is_err()).then_some(number)
+            (Instant::now() >= end || opening.has_lost_pages() || opening.check(version).is_err()).then_some(number)
         };
         let (over, mut state) = (given.into_iter().filter_map(over).collect::<Vec<_>>(), self.state.lock());
         state.end(address(host), &over);
@@ -212,7 +213,8 @@ impl State {
             self.openings.clear();
         }
         let new = Contents::on_loan(self.next_number());
-        let contents = if terms.is_lasting { *self.contents.entry(terms.version).or_insert(new) } else { new };
+        let contents =
+            if terms.is_lasting { *self.contents.entry((terms.version, opening.drops)).or_insert(new) } else { new };
         let (_, openings) = self.openings.entry((host, contents)).or_insert((terms.version, VecDeque::new()));
         openings.retain(|other| (other.pid, other.descriptor) != (opening.pid, opening.descriptor));
         openings.push_front(opening);

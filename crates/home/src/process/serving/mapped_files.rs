@@ -61,7 +61,12 @@ impl Process {
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.
     pub async fn copy_of(&mut self, file: &Mapped, parts: Ranges) -> anyhow::Result<FileId> {
         let (files, since) = (self.job.files.clone(), Instant::now());
-        let (mut identify, mut next_look) = (pin!(files.identify(file)), since + SIGNAL_POLL);
+        let identify = async {
+            let source = files.identify(file).await?;
+            files.watches.compare_pages(&source.held).await;
+            anyhow::Ok(source)
+        };
+        let (mut identify, mut next_look) = (pin!(identify), since + SIGNAL_POLL);
         // The reading goes on if this gives up, so the file is ready for the next try.
         let source = loop {
             match timeout_at(next_look, &mut identify).await {
@@ -83,28 +88,36 @@ impl Process {
     }
 
     /// To be called before a reply, which could have new bytes of a file that another client of its server has written.
-    pub async fn ask_servers_of_copies(&self) {
-        let Some(deputy) = self.role.deputy().filter(|deputy| deputy.copies.need_a_server()) else { return };
+    pub async fn ask_servers_of_copies(&mut self) {
+        let Some(deputy) = self.role.deputy_mut().filter(|deputy| deputy.copies.need_a_server()) else { return };
         self.job.files.watches.catch_up();
         for source in deputy.copies.sources() {
             self.job.files.watches.ask_server(&source.held).await;
         }
+        deputy.copies.are_confirmed = true;
     }
 
     /// To be called before the body is told anything, since that could be news of a write.
     pub fn check_copies(&mut self) {
         self.job.files.watches.catch_up();
         self.recall_if_copies_are_stale();
+        if self.role.deputy_mut().is_some_and(|deputy| deputy.copies.are_in_doubt()) && self.record.is_away() {
+            self.recall_for_copies();
+        }
     }
 
     pub fn recall_if_copies_are_stale(&mut self) {
         let writes = self.job.files.watches.writes();
         let deputy = self.role.deputy().filter(|_| self.record.is_away());
         if deputy.is_some_and(|deputy| !ranges::subtract(&deputy.copies.stale(), self.covered()).is_empty()) {
-            self.order(Order::Pause);
-            self.recovery.rule_out("a file that it maps has changed");
-            self.recall.get_or_insert_with(|| Recall { reason: STALE.to_owned(), native_call: None });
+            self.recall_for_copies();
         }
         self.record.known_writes.set(writes);
+    }
+
+    fn recall_for_copies(&mut self) {
+        self.order(Order::Pause);
+        self.recovery.rule_out("a file that it maps has changed");
+        self.recall.get_or_insert_with(|| Recall { reason: STALE.to_owned(), native_call: None });
     }
 }
