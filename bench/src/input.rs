@@ -27,6 +27,7 @@ pub fn measure(size: &Size) -> Result<()> {
         home.install(&program("read_input"));
         let native =
             home.shell(&format!("head -c {megabytes}M /dev/urandom >input; ./read_input input {PIECE_BYTES} 0")).ok();
+        let chain = bare_chain_seconds(&lab, megabytes, kept_megabytes)?;
         let bare = moves::bare_copy_ms(home, lab.node(1), megabytes) / 1e3;
         let job = home.run("", &format!("./read_input input {PIECE_BYTES} {hosts}"));
         let pids: Vec<_> = (0..hosts).map(|_| job.next_line()).collect();
@@ -47,6 +48,25 @@ pub fn measure(size: &Size) -> Result<()> {
             cpu.0 - cpu_before.0,
             cpu.1 - cpu_before.1,
         );
+        println!("    a chain of bare copies through the same hosts: {chain:.2} s, {:.2} times one", chain / bare);
     }
     Ok(())
+}
+
+/// What the lab itself allows, whose hosts share this machine's cores: no encryption, no hash and no reader.
+fn bare_chain_seconds(lab: &Lab, megabytes: usize, kept_megabytes: usize) -> Result<f64> {
+    let (hosts, mut next, mut links) = (lab.nodes().count() - 1, String::new(), Vec::new());
+    let program = machine::build_workloads().join("bare_chain");
+    for host in (1..=hosts).rev().map(|index| lab.node(index)) {
+        host.install(&program);
+        let link = host.spawn(&format!("exec bare_chain {megabytes} /var/cache/roam {kept_megabytes} {next}"));
+        link.next_line();
+        links.push(link);
+        next = host.address();
+    }
+    machine::install_workloads(lab.node(0));
+    machine::warm(hosts * kept_megabytes);
+    let milliseconds: f64 = lab.node(0).exec(&["bare_copy", &megabytes.to_string(), &next]).ok().parse()?;
+    links.into_iter().for_each(|link| _ = link.wait());
+    Ok(milliseconds / 1e3)
 }

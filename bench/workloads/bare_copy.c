@@ -24,6 +24,7 @@ int main(int argc, char **argv) {
         printf("%.2f\n", (end.tv_sec - start.tv_sec) * 1e3 + (end.tv_nsec - start.tv_nsec) / 1e6);
         return 0;
     }
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
     if (bind(fd, (void *)&address, sizeof address) < 0 || listen(fd, 1) < 0) err(1, "listen");
     dprintf(STDOUT_FILENO, "listening\n");
     for (int peer; (peer = accept(fd, NULL, NULL)) >= 0; close(peer))
