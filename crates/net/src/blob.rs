@@ -15,7 +15,8 @@ use roam_os::locked::Locked;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::link::FILE_PIECE_BYTES;
 use roam_protocol::ranges::Ranges;
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::fs::fstatfs;
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -83,8 +84,14 @@ impl Place {
 
     fn read_at_once(&self, offset: u64, buffer: &mut [u8]) -> bool {
         self.locate(offset, buffer.len()).all(|(at, part)| {
-            Ok(part.len())
-                == preadv2(self.open_file(), &mut [IoSliceMut::new(&mut buffer[part])], at, ReadWriteFlags::NOWAIT)
+            let (file, part) = (self.open_file(), &mut buffer[part]);
+            match preadv2(file, &mut [IoSliceMut::new(part)], at, ReadWriteFlags::NOWAIT) {
+                // It has no disk to wait for, and does not know the flag.
+                Err(Errno::OPNOTSUPP) if fstatfs(file).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC) => {
+                    file.read_exact_at(part, at).is_ok()
+                }
+                read => read == Ok(part.len()),
+            }
         })
     }
 
@@ -182,6 +189,11 @@ impl Blob {
     pub fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
         let filled = self.filled.borrow().ok_or(io::ErrorKind::NotFound)?;
         self.place.read(offset, filled)
+    }
+
+    /// The length of that.
+    pub fn next_len(&self, offset: u64) -> io::Result<usize> {
+        Ok(self.filled.borrow().ok_or(io::ErrorKind::NotFound)?.saturating_sub(offset).min(FILE_PIECE_BYTES) as usize)
     }
 
     /// `piece`, on a thread that may wait for a disk.

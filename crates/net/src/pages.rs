@@ -47,6 +47,8 @@ struct Shared {
     identity: Identity,
     key: JobKey,
     threads: [OnceLock<Handle>; THREADS],
+    /// Receives, stores and passes on chunks of input, with no other thread to wake. It may wait for the disk.
+    chunk_thread: OnceLock<Handle>,
     transfers: AtomicUsize,
     gentle: AtomicBool,
     shuns_loopback: AtomicBool,
@@ -80,8 +82,8 @@ fn is_loopback(address: IpAddr) -> bool {
 
 impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        let (threads, transfers, gentle, shuns_loopback, proved, kept) = Default::default();
-        Self(Arc::new(Shared { identity, key, threads, transfers, gentle, shuns_loopback, proved, kept }))
+        let (threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept) = Default::default();
+        Self(Arc::new(Shared { identity, key, threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept }))
     }
 
     /// While this is set, sending takes under 2% of the cores, since the node's owner needs all of them.
@@ -184,11 +186,13 @@ impl PageTransport {
     fn thread(&self) -> &Handle {
         // A gentle sender limits the time of each thread.
         let turn = if self.is_gentle() { 0 } else { self.0.transfers.fetch_add(1, Ordering::Relaxed) };
-        self.0.threads[turn % THREADS].get_or_init(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime");
-            let handle = runtime.handle().clone();
-            std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-            handle
-        })
+        self.0.threads[turn % THREADS].get_or_init(start_thread)
     }
+}
+
+fn start_thread() -> Handle {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime");
+    let handle = runtime.handle().clone();
+    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+    handle
 }

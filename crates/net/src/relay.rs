@@ -25,6 +25,14 @@ const PACE_WINDOW: Duration = Duration::from_millis(500);
 const PACE_DIVISOR: u64 = 3;
 /// With `SILENCE` and `SIGN_OF_LIFE` this is less than `FAMINE`.
 const REFEEDING: Duration = Duration::from_secs(1);
+const LEN_BYTES: usize = size_of::<u32>();
+const BACKLOG_BYTES: usize = size_of::<u64>();
+
+/// Which one waits for the disk.
+pub(crate) enum Thread {
+    Own,
+    Another,
+}
 
 pub(crate) async fn feed(mut to: Stream, blob: &Arc<Blob>, offset: u64, gentle: &AtomicBool) -> io::Result<()> {
     pass_on(&mut to, blob, offset, gentle).await?;
@@ -39,17 +47,20 @@ pub(crate) async fn pass_on(
     mut offset: u64,
     gentle: &AtomicBool,
 ) -> io::Result<bool> {
+    let mut frame = vec![0; LEN_BYTES + FILE_PIECE_BYTES.min(blob.id.len) as usize + BACKLOG_BYTES];
     while offset < blob.id.len && !gentle.load(Ordering::Relaxed) && !blob.lags() {
         let _ = tokio::time::timeout(SIGN_OF_LIFE, blob.wait_for(offset)).await;
-        let piece = blob.load(offset).await?;
+        let len = blob.next_len(offset)?;
+        let frame = &mut frame[..LEN_BYTES + len + BACKLOG_BYTES];
+        blob.read_into(offset.min(blob.filled()), &mut frame[LEN_BYTES..][..len]).await?;
         if blob.is_false() {
             break;
         }
-        offset += piece.len() as u64;
+        offset += len as u64;
+        frame[..LEN_BYTES].copy_from_slice(&(len as u32).to_le_bytes());
+        frame[LEN_BYTES + len..].copy_from_slice(&blob.filled().saturating_sub(offset).to_le_bytes());
         let send = async {
-            to.write_u32_le(piece.len() as u32).await?;
-            to.write_all(&piece).await?;
-            to.write_u64_le(blob.filled().saturating_sub(offset)).await?;
+            to.write_all(frame).await?;
             to.flush().await
         };
         tokio::time::timeout(2 * SILENCE, send).await??;
@@ -58,7 +69,11 @@ pub(crate) async fn pass_on(
     Ok(offset == blob.id.len)
 }
 
-pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Result<()> {
+pub async fn draw(from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Result<()> {
+    draw_on(Thread::Another, from, blob).await
+}
+
+pub(crate) async fn draw_on(thread: Thread, mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Result<()> {
     let (mut piece, mut fed, mut pace) = (Vec::new(), Instant::now(), None);
     while blob.filled() < blob.id.len {
         let receive = async {
@@ -68,8 +83,12 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::
         };
         tokio::time::timeout(SILENCE, receive).await??;
         if !piece.is_empty() {
-            blob.store(blob.filled(), std::mem::take(&mut piece)).await?;
+            match thread {
+                Thread::Own => blob.append(blob.filled(), &piece)?,
+                Thread::Another => blob.store(blob.filled(), std::mem::take(&mut piece)).await?,
+            }
             fed = Instant::now();
+            tokio::task::yield_now().await;
         } else if fed.elapsed() > FAMINE {
             return Err(FAMISHED.into());
         }

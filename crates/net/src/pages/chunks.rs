@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::{KEEP, PageTransport};
+use super::{KEEP, PageTransport, start_thread};
 use crate::blob::Blob;
 use crate::link::{self, Stream};
 use crate::{frame, relay};
@@ -68,17 +68,17 @@ impl PageTransport {
                 }
             };
             frame::write(&mut stream, &(blob.id, blob.filled())).await?;
-            relay::draw(&mut stream, &blob).await?;
+            relay::draw_on(relay::Thread::Own, &mut stream, &blob).await?;
             Ok(Feeder { peer, stream, idle_since: Instant::now() })
         };
-        task.spawn_on(draw, self.thread());
+        task.spawn_on(draw, self.0.chunk_thread.get_or_init(start_thread));
         task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
     }
 
     /// Until the peer hangs up, or asks for a chunk that cannot be given whole.
     pub fn feed_chunks(&self, mut stream: Stream, stock: Stock) {
         let shared = self.0.clone();
-        self.thread().spawn(async move {
+        self.0.chunk_thread.get_or_init(start_thread).spawn(async move {
             let _ = link::widen(&mut stream);
             while let Ok(Ok((id, offset))) = timeout(2 * KEEP, frame::read(&mut stream, REQUEST_LIMIT_BYTES)).await
                 && let Some(blob) = stock.get(id).await
