@@ -10,9 +10,10 @@ use anyhow::{anyhow, ensure};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use roam_os::locked::Locked;
+use roam_protocol::deferred::Deferral;
 use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTORS};
 use roam_protocol::image::FileId;
-use roam_protocol::link::{Delivery, Holding, News, Report, Step, ToHome, ToHost};
+use roam_protocol::link::{Delivery, Holding, News, Order, Report, Step, ToHome, ToHost};
 use roam_protocol::local::{FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
@@ -88,10 +89,13 @@ impl Guests for Weak<Job> {
         }
     }
 
-    fn knows_of_writes(&self, pid: Pid) -> bool {
+    fn are_up_to_date(&self, host: &Host) -> bool {
         let Some(job) = self.upgrade() else { return false };
         job.files.watches.catch_up();
-        job.record(pid).is_some_and(|record| record.known_writes.get() == job.files.watches.writes())
+        let writes = job.files.watches.writes();
+        let live = |(epoch, pid)| job.record(pid).filter(|record| record.is_live(epoch));
+        let mut guests = host.direct.list().into_iter().filter_map(live);
+        guests.all(|record| record.known_writes.get() >= writes && !record.descriptor_limit.is_broken())
     }
 }
 
@@ -255,6 +259,11 @@ impl Listener {
             }
             (FromCache::Deferred(calls), Some(record)) => {
                 record.owe(epoch, Owed::new(calls, |id| self.job.cache.held(id), |lease| self.job.cache.source(lease)))
+            }
+            (FromCache::RenewRoom(asked_ns), record) => {
+                let has_room = record.is_some_and(|record| record.descriptor_limit.renew());
+                let answer = if has_room { Deferral::StillRoom(asked_ns) } else { Deferral::NoRoom };
+                self.host.outbox.send(ToHost::Order(epoch, Order::Deferral(answer)));
             }
             (FromCache::Positions(positions), Some(record)) if record.is_behind() => {
                 record.owe(epoch, Some(Owed::of_positions(positions)))

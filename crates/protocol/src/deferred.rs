@@ -3,6 +3,9 @@
 //! A runner *defers* a call whose result it knows, and whose effect at home nobody can see until the process next reaches
 //! out. It sends its queue home before that. Most of a program's start cancels out in the queue: a file is opened, read and
 //! closed again.
+//!
+//! Anybody can look at a process's descriptors. So it has at most one that its deputy lacks, and until the deputy has that too, it
+//! learns nothing but that file's contents, not even the time. To an onlooker, its `open` is merely slow.
 
 use std::ops::Range;
 
@@ -15,6 +18,8 @@ use crate::leased_view::HeldId;
 pub const MOST_CALLS: usize = 1024;
 /// The deputy gets all the files of a queue at once. So many do not make its table of descriptors grow.
 pub const MOST_OPENS: usize = 48;
+/// A runner hands out descriptors for so long after it has sent a request to which home says that there is room.
+pub const ROOM_LEASE_NS: u64 = 250_000_000;
 /// The signals are numbered from 1.
 pub const SIGNALS: usize = 64;
 
@@ -37,6 +42,7 @@ pub enum Deferred {
         descriptor: i32,
         is_set: bool,
     },
+    /// This and `CloseOnExec` are only for the latest `Open` of the same queue.
     Close {
         descriptor: i32,
     },
@@ -59,7 +65,9 @@ pub enum Deferred {
 pub enum Deferral {
     /// Goes just before the reply to an `open`. The deputy has descriptors to spare, and nothing else keeps it from catching up.
     Room,
-    /// Its limit on descriptors has changed.
+    /// It still had them after the `FromCache::RenewRoom` with this time had come.
+    StillRoom(u64),
+    /// Its limit on descriptors has been lowered.
     NoRoom,
     /// The deputy has made the calls of one more queue. If a file that they map has changed, `Order::Pause` has come first.
     CaughtUp,
@@ -106,7 +114,8 @@ impl Queue {
 
     /// It leaves room for a seek of each descriptor that a runner can have handed out.
     pub fn is_full(&self) -> bool {
-        self.0.len() >= MOST_CALLS / 2 || self.0.iter().filter(|call| call.is_open()).count() >= MOST_OPENS
+        let closes = self.0.iter().filter(|call| matches!(call, Deferred::Close { .. }));
+        self.0.len() >= MOST_CALLS / 2 || closes.count() >= MOST_OPENS
     }
 
     pub fn take(&mut self) -> Vec<Deferred> {
@@ -133,7 +142,7 @@ mod tests {
         let (seek, close) = (Deferred::Seek { descriptor: 3, position: 9 }, Deferred::Close { descriptor: 3 });
         let map = Deferred::Map { descriptor: 3, file: CacheLease(1), range: 0..1, protection: 0, flags: 0, offset: 0 };
         assert_eq!(net(&[open(3), open(4), seek, close.clone()]), [open(4)]);
-        let calls = [close.clone(), open(3), map, close.clone(), open(3), close];
-        assert_eq!(net(&calls), calls[..4]);
+        let calls = [open(3), map, close.clone(), open(3), close];
+        assert_eq!(net(&calls), calls[..3]);
     }
 }

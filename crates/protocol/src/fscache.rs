@@ -39,6 +39,8 @@ pub enum FromCache {
     Unshared(Vec<i32>),
     /// Answered by `Deferral::CaughtUp`.
     Deferred(Vec<Deferred>),
+    /// With the time on the runner's clock. Answered by `Deferral::StillRoom` or `Deferral::NoRoom`.
+    RenewRoom(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -38,6 +38,7 @@ std::arch::global_asm!(
     full = const access::semaphore::FULL,
     taken_by_waiter = const access::semaphore::taken(true),
     uninformed = const layout::UNINFORMED - CODE,
+    clocks_closed = const layout::CLOCKS_CLOSED - CODE,
     futex_private = const libc::FUTEX_PRIVATE_FLAG,
     futex_wake_op = const libc::FUTEX_WAKE_OP,
     futex_compare = const libc::FUTEX_CMP_REQUEUE | libc::FUTEX_PRIVATE_FLAG,

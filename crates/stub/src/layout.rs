@@ -59,6 +59,8 @@ pub const SCRIPT_CALLS: usize = 1024;
 pub const TIMEOUTS: Range<u64> = SCRIPT.end..SCRIPT.end + 16 * MAX_THREADS;
 /// In a body: a word that the runner sets, and that the stub clears whenever it reads a clock or answers a call.
 pub const UNINFORMED: u64 = TIMEOUTS.end + 64;
+/// In a body: while this word is set, the stub leaves every reading of a clock to the runner.
+pub const CLOCKS_CLOSED: u64 = UNINFORMED + 8;
 
 /// In a body: where the stub notes its clock readings for the log of `--recover`. It has no room until the runner gives it some.
 pub mod tape {

@@ -43,6 +43,8 @@
     add r9, rax
     cmp qword ptr [r9], 0
     je \ask
+    cmp byte ptr [rip + roam_stub_start + {clocks_closed}], 0
+    jne \ask
     mov eax, {clock_gettime}
     mov edi, {raw_clock}
     lea rsi, [rsp - 40]

@@ -1,15 +1,17 @@
 //! The deferred calls (`protocol::deferred`) that have come home, and how a deputy makes them.
 //!
-//! It opens nothing by name, since the name may lead elsewhere by now. The keeper has held each file, and passes it in.
+//! It opens each file by its name. In case that leads elsewhere by now, the keeper has held the file, and can pass it in.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Weak};
 
 use libc::*;
+use roam_abi::cpu::words_of;
 use roam_image::memory::{overlaps, span};
 use roam_image::script::Script;
 use roam_os::disk::HeldFile;
@@ -41,6 +43,15 @@ pub struct Owed {
     pub sources: Vec<Arc<Source>>,
     /// Whether the runner waits to hear that it has been made.
     pub is_awaited: bool,
+}
+
+/// The latest file that a queue has opened.
+#[derive(Clone, Copy)]
+struct NewFile {
+    descriptor: i32,
+    /// What the deputy knows it by for now.
+    number: i32,
+    flags: i32,
 }
 
 impl Arrears {
@@ -97,39 +108,71 @@ impl Owed {
         Self { calls, files: Vec::new(), sources: Vec::new(), is_awaited: false }
     }
 
-    /// Gives the deputy a descriptor for each `Open`, under any numbers. After a failure it has none.
-    pub async fn pass_files(&self, pid: Pid, thread: &Tracee) -> io::Result<Vec<i32>> {
-        let opens = self.calls.iter().filter_map(|call| match *call {
-            Deferred::Open { descriptor, flags, .. } => Some((descriptor, OFlags::from_bits_retain(flags as u32))),
+    fn opens(&self) -> impl Iterator<Item = (i32, HeldId, i32)> {
+        self.calls.iter().filter_map(|call| match *call {
+            Deferred::Open { descriptor, file, flags } => Some((descriptor, file, flags)),
             _ => None,
-        });
-        // In the order of their true numbers, for `renumbering`.
-        let mut opens: Vec<_> = opens.enumerate().collect();
-        opens.sort_by_key(|(_, (descriptor, _))| *descriptor);
-        let files = opens.iter().map(|(at, (_, flags))| reopen_input(&self.files[*at], *flags));
-        let (files, mut passed) = (files.collect::<io::Result<Vec<_>>>()?, vec![0; opens.len()]);
-        if !files.is_empty() {
-            opens.iter().zip(pass(&files, pid, thread).await?).for_each(|((at, _), number)| passed[*at] = number);
-        }
-        Ok(passed)
+        })
     }
 
-    /// `passed` is from `pass_files`. A file gets its true number only at the end, and only if it is still open then.
-    pub async fn make(&self, thread: &Tracee, passed: Vec<i32>) -> io::Result<()> {
-        let (mut script, mut passed, mut new) = (Script::default(), passed.into_iter(), BTreeMap::new());
+    pub fn opened(&self) -> impl Iterator<Item = HeldId> {
+        self.opens().map(|(_, file, _)| file)
+    }
+
+    /// `paths` has one for each `Open`. Returns false if one has just ceased to lead to its file. The calls can then be made again.
+    pub async fn make_by_name(&self, thread: &Tracee, paths: &[Vec<u8>]) -> io::Result<bool> {
+        let (mut script, mut opens) = (Script::default(), Vec::new());
+        let left_open = self.write_calls(&mut script, |script, descriptor, flags| {
+            let path: Vec<_> = words_of(&[&paths[opens.len()][..], &[0; 8]].concat()).collect();
+            let (path, status) = (script.data(&path), script.room(size_of::<stat>() / 8));
+            // Whatever the name has come to stand for must not make it wait.
+            let flags = O_NONBLOCK | O_NOCTTY | flags & (O_DIRECTORY | O_CLOEXEC);
+            opens.push((script.call(SYS_open, &[path, flags as u64]), descriptor, status));
+            script.call(SYS_fstat, &[descriptor as u64, status]);
+            descriptor
+        });
+        let results = script.run_unchecked(thread).await?;
+        let is_right = |(&(open, descriptor, status), file): (&(_, i32, _), &Arc<HeldFile>)| {
+            results.result(open) == i64::from(descriptor)
+                && file.metadata().is_ok_and(|file| results.words(status) == [file.dev(), file.ino()])
+        };
+        if opens.iter().zip(&self.files).all(is_right) {
+            return results.check().map(|()| true);
+        } else if let Some(descriptor) = left_open {
+            Script::one(thread, SYS_close, &[descriptor as u64]).await?;
+        }
+        Ok(false)
+    }
+
+    /// If it fails with `EMFILE`, nothing has been done.
+    pub async fn make_with_held_files(&self, pid: Pid, thread: &Tracee) -> io::Result<()> {
+        let reopen = |((.., flags), file): ((_, _, i32), &Arc<HeldFile>)| {
+            reopen_input(file, OFlags::from_bits_retain(flags as u32))
+        };
+        let files = self.opens().zip(&self.files).map(reopen).collect::<io::Result<Vec<_>>>()?;
+        let mut passed = if files.is_empty() { Vec::new() } else { pass(&files, pid, thread).await? }.into_iter();
+        let mut script = Script::default();
+        self.write_calls(&mut script, |_, descriptor, _| passed.next().unwrap_or(descriptor));
+        script.run(thread).await.map(drop)
+    }
+
+    /// For the descriptor and the flags of each `Open`, `open` gives the number under which the deputy has the file. One that stays open gets its true number at
+    /// the end, and that is returned.
+    fn write_calls(&self, script: &mut Script, mut open: impl FnMut(&mut Script, i32, i32) -> i32) -> Option<i32> {
+        let mut new: Option<NewFile> = None;
         for call in &self.calls {
-            let number = call.descriptor().map_or(0, |it| new.get(&it).map_or(it, |(passed, _)| *passed)) as u64;
+            let of_new = new.filter(|new| Some(new.descriptor) == call.descriptor()).map(|new| new.number);
+            let number = of_new.or(call.descriptor()).unwrap_or_default() as u64;
             match *call {
                 Deferred::Open { descriptor, flags, .. } => {
-                    new.extend(passed.next().map(|passed| (descriptor, (passed, flags & O_CLOEXEC != 0))));
+                    new = Some(NewFile { descriptor, number: open(script, descriptor, flags), flags });
                 }
                 Deferred::Seek { position, .. } => _ = script.attempt(SYS_lseek, &[number, position, SEEK_SET as u64]),
-                Deferred::CloseOnExec { descriptor, is_set } => match new.get_mut(&descriptor) {
-                    Some((_, closes_on_exec)) => *closes_on_exec = is_set,
-                    None => _ = script.call(SYS_fcntl, &[number, F_SETFD as u64, is_set.into()]),
-                },
-                Deferred::Close { descriptor } => {
-                    new.remove(&descriptor);
+                Deferred::CloseOnExec { is_set, .. } => {
+                    new.iter_mut().for_each(|it| it.flags = it.flags & !O_CLOEXEC | if is_set { O_CLOEXEC } else { 0 });
+                }
+                Deferred::Close { .. } => {
+                    new = None;
                     script.call(SYS_close, &[number]);
                 }
                 Deferred::Map { ref range, protection, flags, offset, .. } => {
@@ -140,14 +183,14 @@ impl Owed {
                 Deferred::ListActions => {}
             }
         }
-        for (from, to) in renumbering(new.iter().map(|(to, (from, _))| (*from, *to)).collect()) {
-            script.call(SYS_dup2, &[from as u64, to as u64]);
-            script.call(SYS_close, &[from as u64]);
+        let NewFile { descriptor, number, flags } = new?;
+        if number != descriptor {
+            script.call(SYS_dup2, &[number as u64, descriptor as u64]);
+            script.call(SYS_close, &[number as u64]);
         }
-        for (descriptor, (_, closes_on_exec)) in new {
-            script.call(SYS_fcntl, &[descriptor as u64, F_SETFD as u64, closes_on_exec.into()]);
-        }
-        script.run(thread).await.map(drop)
+        script.call(SYS_fcntl, &[descriptor as u64, F_SETFD as u64, (flags & O_CLOEXEC != 0).into()]);
+        script.call(SYS_fcntl, &[descriptor as u64, F_SETFL as u64, (flags & O_NONBLOCK) as u64]);
+        Some(descriptor)
     }
 }
 
@@ -163,21 +206,19 @@ pub async fn list_actions(thread: &Tracee) -> io::Result<Vec<SignalAction>> {
     Ok(rooms.into_iter().map(|room| results.words(room)).collect())
 }
 
-/// Orders moves of descriptors so that none lands on one that has yet to move. Both their ends must be rising.
-fn renumbering(moves: Vec<(i32, i32)>) -> Vec<(i32, i32)> {
-    let (down, up) = (moves.iter().filter(|(from, to)| to < from), moves.iter().filter(|(from, to)| to > from));
-    down.chain(up.rev()).copied().collect()
-}
-
-/// Through a pair of sockets that the deputy has only meanwhile. The numbers are rising.
+/// Through a pair of sockets that the deputy has only meanwhile.
 async fn pass(files: &[File], pid: Pid, thread: &Tracee) -> io::Result<Vec<i32>> {
     const HEADER_WORDS: usize = 2;
     const CONTROL_WORDS: usize = HEADER_WORDS + MOST_OPENS.div_ceil(2);
     let halves = |word: &u64| [*word as i32, (word >> 32) as i32];
     let mut script = Script::default();
     let pair = script.room(1);
-    script.call(SYS_socketpair, &[AF_UNIX as u64, SOCK_DGRAM as u64, 0, pair]);
-    let [near, far] = halves(&script.run(thread).await?.words::<1>(pair)[0]);
+    let made = script.attempt(SYS_socketpair, &[AF_UNIX as u64, SOCK_DGRAM as u64, 0, pair]);
+    let results = script.run(thread).await?;
+    if results.result(made) < 0 {
+        return Err(io::Error::from_raw_os_error(-results.result(made) as i32));
+    }
+    let [near, far] = halves(&results.words::<1>(pair)[0]);
 
     let descriptors: Vec<_> = files.iter().map(AsFd::as_fd).collect();
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_OPENS))];
@@ -202,23 +243,4 @@ async fn pass(files: &[File], pid: Pid, thread: &Tracee) -> io::Result<Vec<i32>>
     let mut script = Script::default();
     numbers.iter().for_each(|number| _ = script.call(SYS_close, &[*number as u64]));
     script.run(thread).await.and(Err(io::Error::from_raw_os_error(EMFILE)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_descriptor_lands_on_another() {
-        let members = |set: u32| (0..6).filter(move |bit| set >> bit & 1 != 0);
-        for (from, to) in (0..64).flat_map(|from| (0..64).map(move |to| (from, to))) {
-            let moves: Vec<_> = members(from).zip(members(to)).collect();
-            let mut table: BTreeMap<_, _> = moves.iter().copied().collect();
-            for (from, to) in renumbering(moves) {
-                let file = table.remove(&from).unwrap();
-                assert_eq!(table.insert(to, file), None);
-            }
-            assert!(table.iter().all(|(number, wanted)| number == wanted));
-        }
-    }
 }

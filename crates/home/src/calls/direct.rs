@@ -27,6 +27,7 @@ use roam_protocol::{Epoch, Pid};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 
+use super::descriptor_limit::DescriptorLimit;
 use super::duplicate::{Affected, Duplicate};
 use super::inputs::Inputs;
 use super::mailbox::Segment;
@@ -73,6 +74,7 @@ pub struct Loan {
     pub reads_views: bool,
     /// The job's count of changed files when it was made. `None` once it is closed.
     pub change_count: Option<u64>,
+    pub descriptor_limit: Arc<DescriptorLimit>,
     pub wakeup: Wakeup,
     pub segment: Arc<Segment>,
 }
@@ -429,7 +431,7 @@ impl Loan {
     }
 
     fn is_current(&self, current: Option<u64>) -> bool {
-        current.is_some() && self.change_count == current
+        current.is_some() && self.change_count == current && !self.descriptor_limit.is_broken()
     }
 
     fn hand_back<T>(&mut self) -> Option<T> {

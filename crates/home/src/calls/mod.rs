@@ -4,6 +4,7 @@
 
 pub mod arrears;
 pub mod budget;
+pub mod descriptor_limit;
 pub mod direct;
 pub mod duplicate;
 mod inputs;

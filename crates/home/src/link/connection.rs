@@ -199,8 +199,8 @@ impl Recipient for Connection {
             }
             ToHome::Ask(epoch, ask) => {
                 let host = self.host.clone();
-                let knows_of_writes = move |pid| host.guests.get().is_some_and(|guests| guests.knows_of_writes(pid));
-                self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask, knows_of_writes)
+                let is_up_to_date = move || host.guests.get().is_some_and(|guests| guests.are_up_to_date(&host));
+                self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask, is_up_to_date)
             }
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
             ToHome::News(epoch, News::Call(mut call)) => {

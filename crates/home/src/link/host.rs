@@ -70,8 +70,8 @@ pub trait Guests: Send + Sync {
     /// Puts a body's news into its process's inbox. The link thread does that itself while no earlier message is `unheard`.
     fn post(&self, epoch: Epoch, pid: Pid, news: News);
 
-    /// Whether its task has acted on every write to a mapped file that has been made by now.
-    fn knows_of_writes(&self, pid: Pid) -> bool;
+    /// Whether the tasks of that host's guests have acted on every write to a mapped file so far, and on every lowered limit on descriptors.
+    fn are_up_to_date(&self, host: &Host) -> bool;
 }
 
 /// Room on a host that is linked and ready.

@@ -33,6 +33,7 @@ use self::sample::Sampler;
 pub use self::table::Processes;
 use self::timeline::{ProcessTimeline, Standing};
 use crate::calls::arrears::{Arrears, Owed};
+use crate::calls::descriptor_limit::DescriptorLimit;
 use crate::calls::direct::Loan;
 use crate::calls::tally::Tally;
 use crate::fscache::Reading;
@@ -55,6 +56,7 @@ pub struct Record {
     pub facts: Locked<Facts>,
     /// `Watches::writes` from before its task last looked for stale copies.
     pub known_writes: Locked<u64>,
+    pub descriptor_limit: Arc<DescriptorLimit>,
     /// By bodies that are over, and by writer threads.
     pub used_away: Locked<Usage>,
     /// The most memory that its bodies have reported since its latest image.
@@ -197,6 +199,7 @@ impl Record {
             inbox,
             arrears: Locked::default(),
             known_writes: Locked::default(),
+            descriptor_limit: Arc::default(),
             copies,
             hold,
             has_turn,

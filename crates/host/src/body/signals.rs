@@ -135,6 +135,11 @@ impl Body {
                 [0x0f, 0x01, 0xf9] => (3, 0), // rdtscp
                 _ => return self.ask(tid, Request::Fault(info), Then::Nothing),
             };
+            if self.has_unseen_open() {
+                // The instruction faults again until the deputy has caught up.
+                self.send_deferred();
+                return Ok(());
+            }
             let Some(cycles) = self.given_cycles(tid, registers.rip)? else { return Ok(()) };
             let (rax, rdx, rip) = (cycles & 0xffff_ffff, cycles >> 32, registers.rip + len);
             return Ok(tracee.set_registers(Registers { rax, rdx, rcx, rip, ..registers })?);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
 use std::rc::Rc;
 
+use roam_protocol::Epoch;
 use roam_protocol::fscache::{CacheLease, LookupContext};
 use roam_protocol::marshal::{Outputs, Packet};
 
@@ -15,7 +16,8 @@ const MOST: usize = 16 << 10;
 pub enum Scope {
     /// One thread, for as long as it has this number.
     Thread(u64),
-    LookupContext(LookupContext),
+    /// The threads of one body. Another body could learn of a change that home has yet to stop it for.
+    LookupContext(Epoch, LookupContext),
 }
 
 #[derive(PartialEq, Eq, Hash)]

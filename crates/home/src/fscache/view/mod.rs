@@ -15,7 +15,7 @@ use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheLease, LookupContext};
 use roam_protocol::image::{Audience, FileId};
-use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, Query, Reply, encode_piece};
+use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, Query, Reply, Topic, encode_piece};
 use roam_protocol::link::ToHost;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::task::spawn_blocking;
@@ -37,23 +37,23 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
 /// With a piece, a host gets so many further entries for each of its run, if they are in pieces already.
 const AHEAD_FOR_EACH: usize = 8;
 const LONGEST_RUN: u32 = 128;
-const UNSEEN_WRITE: &str = "a file that it maps may have changed";
+const UNTOLD_CHANGE: &str = "a guest of that host has yet to be told of a change";
 const MOST_KINDS_OF_RIGHTS: usize = 256;
 
 impl CacheServer {
-    /// For a link thread. `pid` is that of the body whose thread asks. An answer could tell it of a write to a file that it maps,
-    /// so it gets none unless `knows_of_writes` holds once that has been found.
+    /// For a link thread. `pid` is that of the body whose thread asks. An answer could tell any of the host's guests of a write to a
+    /// file that it maps, or of a lowered limit. So none is given unless `is_up_to_date` holds once it has been found.
     pub fn ask(
         self: &Arc<Self>,
         host: &Arc<CacheClient>,
         pid: Option<Pid>,
         ask: Ask,
-        knows_of_writes: impl Fn(Pid) -> bool + Send + 'static,
+        is_up_to_date: impl Fn() -> bool + Send + 'static,
     ) {
         let (server, host, counted) = (self.clone(), host.clone(), host.asks.clone());
         let Some(thread) = self.thread() else { return host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused)) };
         thread.spawn(async move {
-            if let Err(error) = server.reply(&host, pid, &ask, knows_of_writes).await {
+            if let Err(error) = server.reply(&host, pid, &ask, is_up_to_date).await {
                 tracing::trace!(?ask.query, "not in the view: {error:#}");
                 host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused));
             }
@@ -66,7 +66,19 @@ impl CacheServer {
         self.state.lock().entries.get(place)?.file.clone()
     }
 
-    /// The same for one that it has mapped.
+    /// The paths by which these were opened, if all still lead to them.
+    pub fn paths_of(&self, files: impl Iterator<Item = HeldId>) -> Option<Vec<Vec<u8>>> {
+        self.state.lock().watcher.as_mut()?.catch_up();
+        self.with_view(|entries, leases| {
+            let path = |HeldId(place)| {
+                let entry = Some(&entries.get(place)?.entry).filter(|entry| leases.stand(&entry.leases))?;
+                if let Topic::Path { path, .. } = &entry.query.topic { Some(path.to_vec()) } else { None }
+            };
+            files.map(path).collect()
+        })
+    }
+
+    /// As `held`, for a file that a host has mapped.
     pub fn source(&self, lease: CacheLease) -> Option<Arc<Source>> {
         self.state.lock().entries.source(lease)
     }
@@ -105,7 +117,7 @@ impl CacheServer {
         host: &Arc<CacheClient>,
         pid: Option<Pid>,
         ask: &Ask,
-        knows_of_writes: impl Fn(Pid) -> bool,
+        is_up_to_date: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
         let (pid, send) = (pid.context("no such body")?, |reply| host.outbox.send(ToHost::Viewed(ask.number, reply)));
         let Some(query) = &ask.query else {
@@ -116,7 +128,7 @@ impl CacheServer {
         if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
             && let Some(piece) = self.piece_for(slot, ask.run).await
         {
-            ensure!(knows_of_writes(pid), UNSEEN_WRITE);
+            ensure!(is_up_to_date(), UNTOLD_CHANGE);
             let give = |entries: &mut Entries, leases: &mut CacheLeases| {
                 let ahead = entries.pieces_after(
                     &piece,
@@ -142,7 +154,7 @@ impl CacheServer {
         } else {
             slot.entry
         };
-        ensure!(knows_of_writes(pid), UNSEEN_WRITE);
+        ensure!(is_up_to_date(), UNTOLD_CHANGE);
         let give = |_: &mut Entries, leases: &mut CacheLeases| {
             leases.stand(&entry.leases).then(|| {
                 leases.give(&entry.leases, host);

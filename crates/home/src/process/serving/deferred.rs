@@ -14,6 +14,7 @@ use roam_protocol::{Epoch, Pid};
 use rustix::fs::{AtFlags, FileType, statat};
 
 use crate::calls::arrears::{Owed, list_actions};
+use crate::calls::descriptor_limit;
 use crate::process::Process;
 use crate::process::thread::Thread;
 use crate::trace::views;
@@ -25,8 +26,8 @@ const SPARE_DESCRIPTORS: u64 = MOST_OPENS as u64 + 2 + 64;
 #[derive(Clone, Copy)]
 pub struct Terms {
     body: Epoch,
-    /// `None` if the deputy could fail to catch up, or the program could tell.
-    most_descriptors: Option<u64>,
+    /// False if the deputy could fail to catch up, or the program could tell.
+    may_defer: bool,
 }
 
 impl Process {
@@ -35,18 +36,11 @@ impl Process {
         let Some((body, deputy)) = self.record.live().map(|body| body.epoch).zip(self.role.deputy_mut()) else {
             return;
         };
-        let terms = deputy.deferral.filter(|terms| terms.body == body).unwrap_or_else(|| {
-            let may_defer = self.job.spec.recovery.is_none() && can_catch_up(task);
-            Terms {
-                body,
-                most_descriptors: may_defer.then(|| descriptor_limit(task.tid()).ok()).flatten().map(|it| it.soft),
-            }
-        });
+        let survey = || Terms { body, may_defer: self.job.spec.recovery.is_none() && can_catch_up(task) };
+        let terms = deputy.deferral.filter(|terms| terms.body == body).unwrap_or_else(survey);
         deputy.deferral = Some(terms);
-        if terms
-            .most_descriptors
-            .is_some_and(|most| count_descriptors(task).is_ok_and(|open| open + SPARE_DESCRIPTORS <= most))
-        {
+        let promise = |open| self.record.descriptor_limit.promise(self.pid.0, open + SPARE_DESCRIPTORS);
+        if terms.may_defer && count_descriptors(task).is_ok_and(promise) {
             self.order(Order::Deferral(Deferral::Room));
         }
     }
@@ -62,12 +56,11 @@ impl Process {
         }
     }
 
-    /// Its limits may have changed.
+    /// To be called before the body is told anything, since that could be news of a lowered limit.
     pub fn review_deferral(&mut self) {
-        let limit = || descriptor_limit(self.pid.0).ok().map(|limit| limit.soft);
-        let is_outdated = |terms: &mut Terms| terms.most_descriptors.is_some() && terms.most_descriptors != limit();
-        if self.role.deputy_mut().is_some_and(|deputy| deputy.deferral.take_if(is_outdated).is_some()) {
+        if self.record.descriptor_limit.is_broken() {
             self.order(Order::Deferral(Deferral::NoRoom));
+            self.record.descriptor_limit.withdraw();
         }
     }
 
@@ -111,17 +104,27 @@ impl Process {
         }
     }
 
+    /// By name if that can be done, since the deputy then never has a descriptor that the process would not have had.
+    async fn make_calls(&self, thread: &Tracee, owed: &Owed) -> io::Result<()> {
+        match self.job.cache.paths_of(owed.opened()) {
+            Some(paths) if owed.make_by_name(thread, &paths).await? => Ok(()),
+            _ => owed.make_with_held_files(self.pid, thread).await,
+        }
+    }
+
     async fn make_owed(&mut self, thread: &Tracee, owed: &Owed) -> anyhow::Result<()> {
-        match owed.pass_files(self.pid, thread).await {
+        match self.make_calls(thread, owed).await {
             Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
                 // Somebody outside the job has lowered its limit.
-                let limit = descriptor_limit(thread.live_tid()?)?;
-                set_descriptor_limit(thread, Limit { soft: limit.hard, ..limit }).await?;
-                owed.make(thread, owed.pass_files(self.pid, thread).await?).await?;
-                set_descriptor_limit(thread, limit).await?;
-                self.review_deferral();
+                let (task, limit) = (thread.task()?, descriptor_limit::read(thread.live_tid()?)?);
+                let ample = limit.hard.max(count_descriptors(&task)? + SPARE_DESCRIPTORS);
+                if task.set_limit(libc::RLIMIT_NOFILE, Limit { soft: ample, hard: ample }).is_err() {
+                    set_descriptor_limit(thread, Limit { soft: limit.hard, ..limit }).await?;
+                }
+                let made = self.make_calls(thread, owed).await;
+                set_descriptor_limit(thread, limit).await.and(made)?;
             }
-            passed => owed.make(thread, passed?).await?,
+            made => made?,
         }
         let mut sources = owed.sources.iter();
         for call in &owed.calls {
@@ -173,10 +176,6 @@ fn count_descriptors(task: &Task) -> io::Result<u64> {
         0 => Ok(task.descriptors()?.count() as u64),
         count => Ok(count as u64),
     }
-}
-
-fn descriptor_limit(tid: i32) -> io::Result<Limit> {
-    procfs::limits(tid, [libc::RLIMIT_NOFILE]).map(|[limit]| limit)
 }
 
 async fn set_descriptor_limit(thread: &Tracee, Limit { soft, hard }: Limit) -> io::Result<()> {

@@ -43,6 +43,7 @@ impl Process {
             accesses_left: self.program.sharing.allowance(),
             reads_views: self.program.views.is_reader || self.filters.has_signalfd,
             change_count: Some(change_count),
+            descriptor_limit: self.record.descriptor_limit.clone(),
             wakeup: self.record.wakeup.clone(),
             segment,
         };

@@ -291,6 +291,7 @@ impl Process {
     fn send_reply(&mut self, tid: Pid, sequence: u64, outcome: Outcome, mut signals: Vec<Signal>) {
         signals.iter_mut().for_each(|signal| signal.info = self.with_time_away(signal.info));
         self.check_copies();
+        self.review_deferral();
         self.order(Order::Reply { tid, sequence, outcome, signals });
     }
 

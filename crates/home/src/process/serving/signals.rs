@@ -171,6 +171,7 @@ impl Process {
         slot.drop_call();
         slot.sequence_check.withdraw();
         self.check_copies();
+        self.review_deferral();
         self.order(Order::Signals { tid, signals });
         Ok(())
     }

@@ -143,6 +143,9 @@ impl Body {
         if self.needs_covered(nr, &args) {
             return self.go_home(tid, stale::REASON.to_owned(), true);
         }
+        if self.looks_past_open(&notice) {
+            return self.await_deputy(tid, notice);
+        }
         let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();
         let duty = match table::route(nr, &args) {
             Route::Deputy(_) if Bug::EarlyWrite.is_planted() && nr == libc::SYS_write as u64 => {
@@ -226,6 +229,7 @@ impl Body {
                 return self.finish(tid, Some(result), Vec::new()).await;
             }
             Verdict::Stall => None,
+            Verdict::Forward if self.has_unseen_open() => self.forward(tid, nr, args, Then::Unpack).map(|()| None)?,
             Verdict::Forward if self.try_local_sleep(tid, nr, args)? => None,
             Verdict::Forward => self.repeat_or_forward(tid, &notice)?,
         };

@@ -136,7 +136,7 @@ impl Body {
                 Known::Covered => {
                     let query =
                         self.thread(tid)?.scopes.viewer.context.zip(topic).map(|(it, topic)| Query::new(it, topic));
-                    (query.map(|query| Scope::LookupContext(query.context)), viewed.leases.clone())
+                    (query.map(|query| Scope::LookupContext(self.handle.epoch, query.context)), viewed.leases.clone())
                 }
                 _ => Default::default(),
             },

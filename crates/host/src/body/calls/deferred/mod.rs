@@ -7,12 +7,13 @@ mod maps;
 mod numbers;
 mod opens;
 mod reach;
+mod unseen;
 
 use std::collections::{HashMap, VecDeque};
 
 use roam_os::clock::monotonic_ns;
 use roam_protocol::Pid;
-use roam_protocol::deferred::{Deferral, Deferred, Queue};
+use roam_protocol::deferred::{Deferral, Deferred, Queue, ROOM_LEASE_NS};
 use roam_protocol::fscache::{CacheLease, FromCache};
 use roam_protocol::link::{Outcome, Request};
 
@@ -21,11 +22,15 @@ use self::maps::FirstMapping;
 use self::numbers::Numbers;
 use self::opens::Opened;
 use self::reach::{Reach, takes_record_lock};
+use self::unseen::Unseen;
 use crate::body::Body;
 use crate::fscache::Hold;
+use crate::session::Meter;
 
-/// How far behind the deputy may be for those who look without being told to, as `lsof` does.
+/// A queue goes after this time even if the process only computes.
 const LONGEST_DELAY_NS: u64 = 100_000_000;
+/// From so much earlier on, it goes as soon as it leaves no descriptor open, whose `close` would take a trip.
+const CLOSING_NS: u64 = 10_000_000;
 /// With so many queues on their way, calls wait for home again.
 const MOST_UNCONFIRMED: usize = 16;
 
@@ -42,7 +47,11 @@ pub struct Deferring {
     renumberings: u64,
     /// `Deferral::Room` has come, and its reply not yet.
     has_room: bool,
+    /// The end of the lease on that room, and whether home has been asked to renew it.
+    room_until_ns: u64,
+    is_renewing: bool,
     may_hold_locks: bool,
+    unseen: Option<Unseen>,
     /// The descriptors that were handed out here, and that no call has used at home.
     opened: HashMap<i32, Opened>,
     first_mapping: Option<FirstMapping>,
@@ -55,13 +64,14 @@ pub struct Trip {
     /// They hold again afterwards, if nothing else has changed them.
     numbers: Numbers,
     renumberings: Option<u64>,
+    left_ns: u64,
 }
 
 impl Body {
     /// Before any request goes home.
     pub fn begin_trip(&mut self, request: &Request) -> Trip {
         let (reach, is_alone) = (Reach::of(request), self.reaches().all(Reach::keeps_numbers));
-        if reach != Reach::Blind {
+        if reach != Reach::Blind || self.has_unseen_open() {
             self.send_deferred();
             self.deferring.leave_to_home(request, reach);
         }
@@ -69,16 +79,19 @@ impl Body {
         deferring.actions.note_request(request);
         deferring.may_hold_locks |= takes_record_lock(request);
         if reach.keeps_numbers() {
-            return Trip { reach, numbers: Numbers::default(), renumberings: None };
+            return Trip { reach, numbers: Numbers::default(), renumberings: None, left_ns: 0 };
         }
         let numbers = deferring.forget_numbers();
-        Trip { reach, numbers, renumberings: is_alone.then_some(deferring.renumberings) }
+        Trip { reach, numbers, renumberings: is_alone.then_some(deferring.renumberings), left_ns: monotonic_ns() }
     }
 
-    pub fn end_trip(&mut self, tid: Pid, Trip { reach, numbers, renumberings }: Trip, outcome: &Outcome) {
+    pub fn end_trip(&mut self, tid: Pid, Trip { reach, numbers, renumberings, left_ns }: Trip, outcome: &Outcome) {
         let (is_own, deferring) = (self.is_own_thread(tid), &mut self.deferring);
         deferring.first_mapping = None;
         let has_room = std::mem::take(&mut deferring.has_room) && !deferring.may_hold_locks;
+        if has_room {
+            deferring.room_until_ns = left_ns + ROOM_LEASE_NS;
+        }
         if let Outcome::Done { result, .. } = *outcome
             && is_own
             && renumberings == Some(deferring.renumberings)
@@ -91,14 +104,39 @@ impl Body {
     pub fn on_deferral(&mut self, deferral: Deferral) {
         match deferral {
             Deferral::Room => self.deferring.has_room = true,
-            Deferral::NoRoom => drop(self.deferring.forget_numbers()),
-            Deferral::CaughtUp => drop(self.deferring.unconfirmed.pop_front()),
+            Deferral::StillRoom(asked_ns) => self.end_renewal(asked_ns.saturating_add(ROOM_LEASE_NS)),
+            Deferral::NoRoom => {
+                self.deferring.forget_numbers();
+                self.deferring.has_room = false;
+                self.end_renewal(0);
+            }
+            Deferral::CaughtUp => {
+                self.deferring.unconfirmed.pop_front();
+                self.count_down_unseen();
+            }
             Deferral::Actions(actions) => self.deferring.actions.learn(actions),
         }
     }
 
+    /// Returns whether the lease on room for descriptors holds. If not, there will be news of the cache.
+    fn renew_room(&mut self) -> bool {
+        let (now_ns, until_ns) = (monotonic_ns(), self.deferring.room_until_ns);
+        if now_ns + ROOM_LEASE_NS / 2 >= until_ns && !std::mem::replace(&mut self.deferring.is_renewing, true) {
+            self.session.tell_cache(self.handle.epoch, FromCache::RenewRoom(now_ns));
+            if now_ns >= until_ns {
+                self.meter(Meter::count_late_call);
+            }
+        }
+        now_ns < until_ns
+    }
+
+    fn end_renewal(&mut self, until_ns: u64) {
+        (self.deferring.room_until_ns, self.deferring.is_renewing) = (until_ns, false);
+        self.session.cache.borrow_mut().wake_waiters();
+    }
+
     pub fn send_deferred(&mut self) {
-        let Deferring { queue, due, mapped_leases, unconfirmed, opened, .. } = &mut self.deferring;
+        let Deferring { queue, due, mapped_leases, unconfirmed, opened, unseen, .. } = &mut self.deferring;
         let Some(_hold) = due.take() else { return };
         for (&descriptor, opened) in opened {
             opened
@@ -108,6 +146,7 @@ impl Body {
         }
         if !queue.is_empty() {
             unconfirmed.push_back(std::mem::take(mapped_leases));
+            unseen.iter_mut().for_each(|it| _ = it.queues_left.get_or_insert(unconfirmed.len()));
             self.session.tell_cache(self.handle.epoch, FromCache::Deferred(queue.take()));
         }
     }
@@ -120,7 +159,8 @@ impl Body {
     /// To be called at each turn.
     pub fn send_deferred_if_due(&mut self) {
         self.deferring.first_mapping.take_if(|first| first.until_ns <= monotonic_ns());
-        let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns());
+        let lead_ns = if self.has_unseen_open() { 0 } else { CLOSING_NS };
+        let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns() + lead_ns);
         if is_due || self.may_map_stale_copy() {
             self.send_deferred();
         }
@@ -168,6 +208,11 @@ impl Body {
 }
 
 impl Deferring {
+    /// The descriptor that is open in the queue.
+    fn unsent_open(&self) -> Option<i32> {
+        self.unseen.filter(|unseen| unseen.queues_left.is_none()).map(|unseen| unseen.descriptor)
+    }
+
     fn forget_numbers(&mut self) -> Numbers {
         self.renumberings += 1;
         std::mem::take(&mut self.numbers)

@@ -84,7 +84,9 @@ impl Body {
         address: u64,
         flags: i32,
     ) -> anyhow::Result<Verdict> {
-        let Some(descriptor) = self.deferring.numbers.lowest_free().filter(|_| flags & !PLAIN_FLAGS == 0) else {
+        // With patches, a process looks at other files without the runner's knowledge.
+        let is_plain = flags & !PLAIN_FLAGS == 0 && !self.session.patches_libc;
+        let Some(descriptor) = self.deferring.numbers.lowest_free().filter(|_| is_plain) else {
             return Ok(Verdict::Forward);
         };
         let mut bytes = [0; LONGEST_PATH + 1];
@@ -95,6 +97,7 @@ impl Body {
         };
         let wants_folder = flags & O_DIRECTORY != 0;
         let file = match self.open_in_view(tid, notice, path, true) {
+            Lookup::Known(_) if !self.renew_room() => return self.stall(tid, *notice, false).map(|()| Verdict::Stall),
             Lookup::Known(Ok(file)) if !wants_folder || file.listing.is_some() => file,
             // ENOTDIR would come before the other errors.
             Lookup::Known(Err(result)) if !wants_folder || result == -i64::from(ENOENT) => {
@@ -103,6 +106,7 @@ impl Body {
             Lookup::Stalled => return Ok(Verdict::Stall),
             _ => return Ok(Verdict::Forward),
         };
+        self.set_unseen(Some(descriptor));
         self.defer(Deferred::Open { descriptor, file: file.held, flags })?;
         self.deferring.numbers.open(descriptor);
         self.descriptors.forget(descriptor);
@@ -122,11 +126,13 @@ impl Body {
         [first, second, third, fourth, ..]: [u64; 6],
     ) -> anyhow::Result<Option<i64>> {
         let (thread, descriptor) = (self.tracee(tid)?, first as i32);
+        let is_unsent = self.deferring.unsent_open() == Some(descriptor);
         let Some(opened) = self.deferring.opened.get_mut(&descriptor) else { return Ok(None) };
         let is_leased = opened.file.grant.get().is_some_and(|grant| self.session.may_rely_on(&grant.leases));
         let is_empty_path = || fourth as i32 == AT_EMPTY_PATH && thread.read(second, 1).is_ok_and(|path| path == [0]);
         Ok(match (nr, second as i32) {
-            (libc::SYS_close, _) => {
+            (libc::SYS_close, _) if is_unsent => {
+                self.set_unseen(None);
                 self.deferring.opened.remove(&descriptor);
                 self.deferring.numbers.close(descriptor);
                 self.descriptors.forget(descriptor);
@@ -135,7 +141,7 @@ impl Body {
             }
             (libc::SYS_fcntl, F_GETFD) => Some((opened.flags & O_CLOEXEC != 0).into()),
             (libc::SYS_fcntl, F_GETFL) => Some((opened.flags & !(O_CLOEXEC | O_NOCTTY) | LARGE_FILE).into()),
-            (libc::SYS_fcntl, F_SETFD) => {
+            (libc::SYS_fcntl, F_SETFD) if is_unsent => {
                 let is_set = third as i32 & FD_CLOEXEC != 0;
                 opened.flags = opened.flags & !O_CLOEXEC | if is_set { O_CLOEXEC } else { 0 };
                 self.defer(Deferred::CloseOnExec { descriptor, is_set })?;
