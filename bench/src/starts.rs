@@ -35,18 +35,28 @@ pub fn measure(size: &Size) -> Result<()> {
         let lab = machine::with_link(Lab::builder(1 + hosts).node_cpus(0, home_cores), &size.link);
         let lab = machine::with_delay(lab, &size.delay).up();
         let home = lab.node(0);
-        machine::install_workloads(home);
-        home.write("start.py", IMPORTS);
-        home.write("gated.py", format!("{GATE}{IMPORTS}"));
-        // As an installation that is in use: settled, and read since it last changed.
-        let natively = format!("{SETTINGS} /usr/bin/python3 start.py");
-        home.shell(&format!("./copy_packages.sh && {natively} && sleep 3 && {natively}")).ok();
+        install(home);
         println!("  run {run}, home with {home_cores} cores. The imports alone, once on each host at one moment:");
         imports_everywhere(home, hosts, home_cores)?;
         println!("  Whole starts from a shell, with the fork, the exec and the move, in a new job on one host:");
         whole_starts(home, home_cores)?;
+        drop(lab);
+        println!("  The same, {hosts} at a time on one host with as many cores:");
+        let lab = Lab::builder(2).node_cpus(0, home_cores).node_cpus(1, hosts);
+        let lab = machine::with_delay(machine::with_link(lab, &size.link), &size.delay).up();
+        install(lab.node(0));
+        steady_starts(lab.node(0), hosts, home_cores)?;
     }
     Ok(())
+}
+
+fn install(home: Node) {
+    machine::install_workloads(home);
+    home.write("start.py", IMPORTS);
+    home.write("gated.py", format!("{GATE}{IMPORTS}"));
+    // As an installation that is in use: settled, and read since it last changed.
+    let natively = format!("{SETTINGS} /usr/bin/python3 start.py");
+    home.shell(&format!("./copy_packages.sh && {natively} && sleep 3 && {natively}")).ok();
 }
 
 /// The first half of the hosts make the job's first starts, and the others follow.
@@ -70,6 +80,19 @@ fn whole_starts(home: Node, home_cores: usize) -> Result<()> {
     let job = home.spawn(&format!("{SETTINGS} exec roam run --on n1 bash -c '{script}'"));
     job.next_line();
     for (name, count) in [("job's first", 1), ("second", 1), ("later", LATER_STARTS)] {
+        report(name, count, (home, home_cores), || run_round(&job, &format!("{count}\n")))?;
+    }
+    finish(home, job)
+}
+
+/// What home spends in any case is shared by many starts, as in a large job.
+fn steady_starts(home: Node, at_once: usize, home_cores: usize) -> Result<()> {
+    let script = format!(
+        "echo done; while read count; do seq $count | xargs -n 1 -P {at_once} /usr/bin/python3 start.py || exit; echo done; done"
+    );
+    let job = home.spawn(&format!("{SETTINGS} exec roam run --on n1 bash -c '{script}'"));
+    job.next_line();
+    for (name, count) in [("job's first", at_once), ("later", 2 * LATER_STARTS * at_once)] {
         report(name, count, (home, home_cores), || run_round(&job, &format!("{count}\n")))?;
     }
     finish(home, job)

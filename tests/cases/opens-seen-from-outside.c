@@ -54,6 +54,8 @@ static int guest(const char *part) {
     if (write(1, &pid, sizeof pid) < 0) return 1;
     if (!strcmp(part, "listed")) {
         struct span spans[SPANS];
+        // The first file to stay open after a rush of short opens may show late: see docs/file-cache.md.
+        for (clock_t began = clock(); clock() < began + CLOCKS_PER_SEC / 5;) continue;
         for (int i = 0; i < SPANS; i++) {
             spans[i].is_open = i % 2 ? close(FIRST_FREE) : open("table", O_RDONLY) == FIRST_FREE;
             for (spans[i].from = now(); (spans[i].to = now()) < spans[i].from + SPAN_NS;) continue;

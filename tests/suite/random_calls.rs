@@ -1,6 +1,7 @@
 //! Random programs leave the same transcript wherever they run. `random_calls` makes one call at a time, with bad pointers
 //! and odd lengths. `random_threads` has threads and children that wait, transfer and signal at the same time.
 //! `random_events` has CPU timers run out, mapped files change their length, and children be signalled and end.
+//! `random_opens` has files change under the calls that hosts answer by themselves.
 //!
 //! `FIRST_SEED=1000 SEQUENCES=500 make test ONLY=random_calls::` repeats what `make check-random` has found.
 
@@ -69,4 +70,6 @@ comparisons! {
     of_events_leave_the_native_transcript_at_home: "random_events", "", 0, 20;
     of_events_leave_the_native_transcript_away: "random_events", "--on n1", 100, 15;
     of_events_leave_the_native_transcript_when_moved_at_every_call: "random_events", "--shuffle 0", 200, 3;
+    of_opens_leave_the_native_transcript_away: "random_opens", "--on n1", 0, 12;
+    of_opens_leave_the_native_transcript_when_moved_by_the_clock: "random_opens", "--shuffle 50", 100, 6;
 }

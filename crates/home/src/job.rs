@@ -89,8 +89,8 @@ impl Job {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         identity.read_files_in_background();
         let inotify = Arc::<Inotify>::default();
-        let (files, cache) =
-            (Arc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify, spec.recovery.is_some())));
+        let files = Arc::new(Files::new(inotify.clone()));
+        let cache = Arc::new(CacheServer::new(inotify, files.clone(), spec.recovery.is_some()));
         let links = Links::new(link::Shared {
             identity: identity.clone(),
             key: spec.key,

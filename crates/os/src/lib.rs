@@ -19,6 +19,7 @@ pub mod maps;
 pub mod memory;
 pub mod namespaces;
 pub mod overcommit;
+pub mod path_calls;
 pub mod private_mounts;
 pub mod procfs;
 #[cfg(feature = "puppet")]

@@ -19,7 +19,7 @@ pub const MOST_CALLS: usize = 1024;
 /// The deputy gets all the files of a queue at once. So many do not make its table of descriptors grow.
 pub const MOST_OPENS: usize = 48;
 /// A runner hands out descriptors for so long after it has sent a request to which home says that there is room.
-pub const ROOM_LEASE_NS: u64 = 250_000_000;
+pub const ROOM_LEASE_NS: u64 = 1_000_000_000;
 /// The signals are numbered from 1.
 pub const SIGNALS: usize = 64;
 
@@ -64,7 +64,10 @@ pub enum Deferred {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Deferral {
     /// Goes just before the reply to an `open`. The deputy has descriptors to spare, and nothing else keeps it from catching up.
-    Room,
+    Room {
+        /// A bit for each of the lowest numbers that is free.
+        free: u64,
+    },
     /// It still had them after the `FromCache::RenewRoom` with this time had come.
     StillRoom(u64),
     /// Its limit on descriptors has been lowered.

@@ -10,7 +10,7 @@ use roam_os::procfs::{self, Limit};
 use roam_protocol::deferred::ROOM_LEASE_NS;
 
 /// For clocks that run at different rates.
-const MARGIN_NS: u64 = ROOM_LEASE_NS / 4;
+const MARGIN_NS: u64 = ROOM_LEASE_NS / 10;
 
 #[derive(Default)]
 pub struct DescriptorLimit(Locked<Option<Promise>>);

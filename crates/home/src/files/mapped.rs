@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use roam_os::disk::HeldFile;
 use roam_os::maps::Region;
-use roam_os::task::path_of;
+use roam_os::task::{path_of, reopen};
 use roam_os::tracee::Tracee;
 use roam_os::{private_mounts, writers};
 use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statat, statx};
@@ -70,6 +70,14 @@ impl Mapped {
             name => name.starts_with("/usr/"),
         };
         Ok(Self { place, server: servers.of(identity.device), identity, is_writer, is_library, is_installed })
+    }
+
+    /// For a file that the keeper has open for reading, and that a process is about to map.
+    pub fn of_input(servers: &FileServers, file: &File) -> io::Result<Self> {
+        let (place, name) = (reopen(file, OFlags::PATH)?, std::fs::read_link(path_of(file))?);
+        let (identity, is_installed, name) = (Identity::of(&place)?, name.starts_with("/usr"), name.to_string_lossy());
+        let (place, is_library) = (Arc::new(place.into()), name.ends_with(".so") || name.contains(".so."));
+        Ok(Self { place, server: servers.of(identity.device), identity, is_writer: false, is_library, is_installed })
     }
 
     /// Whether it is on a server, and neither a library nor a running program. A process has hundreds of those, and would

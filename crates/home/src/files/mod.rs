@@ -110,10 +110,7 @@ impl Files {
         }
         // A task of its own goes on when this process gives up, so that a slow file is ready for the next try.
         let (files, mapped) = (self.clone(), file.clone());
-        let reading =
-            tokio::task::spawn_local(
-                async move { known.id.get_or_try_init(|| files.read(&mapped, len)).await.copied() },
-            );
+        let reading = tokio::spawn(async move { known.id.get_or_try_init(|| files.read(&mapped, len)).await.copied() });
         let id = file.server.unless_stalled(len, async { reading.await? }).await;
         Ok(self.add_source(id.with_context(|| doing("reading"))?, held))
     }

@@ -42,8 +42,9 @@ use self::mounts::Inode;
 use self::paths::Rights;
 pub use self::reading::Reading;
 pub use self::shared_files::{SharedFiles, SurveyBudget};
-use self::view::Entries;
+use self::view::{Entries, Trail};
 use self::watcher::Watcher;
+use crate::files::Files;
 use crate::files::inotify::{Client, Inotify, PAUSE};
 
 /// More than a runner answers at once.
@@ -54,7 +55,9 @@ const LETTING_GO_POLL: Duration = Duration::from_millis(20);
 
 pub struct CacheServer {
     inotify: Arc<Inotify>,
+    files: Arc<Files>,
     state: Mutex<State>,
+    trail: Arc<Mutex<Trail>>,
     /// Started at the first request.
     thread: OnceLock<Option<Handle>>,
     inputs: input::Inputs,
@@ -75,12 +78,14 @@ struct State {
 }
 
 impl CacheServer {
-    pub fn new(inotify: Arc<Inotify>, is_logged: bool) -> Self {
+    pub fn new(inotify: Arc<Inotify>, files: Arc<Files>, is_logged: bool) -> Self {
         let state = State { kept: is_logged.then(KeptFiles::default), ..State::default() }.into();
         Self {
             loans: loans::Loans::new(inotify.clone()),
             inotify,
+            files,
             state,
+            trail: Arc::default(),
             thread: OnceLock::new(),
             inputs: Default::default(),
         }

@@ -9,7 +9,7 @@ mod title;
 mod view;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, OVERDUE_NS, RENEWAL_NS};
 use roam_protocol::link::{Call, LARGE_CALL_BYTES, News, Report, Request, ToHome};
 use roam_protocol::local::FromRunner;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use self::alarms::Alarms;
 pub use self::clock::Clock;
@@ -49,8 +49,7 @@ pub struct Session {
     pub clock: Clock,
     pub alarms: Alarms,
     pub cache: RefCell<FileCache>,
-    /// The leased files whose copies one body is finding out for all.
-    pub first_mappings: RefCell<HashSet<CacheLease>>,
+    early_copies: Semaphore,
     /// Whether its bodies keep a log for replay. Their stubs then answer nothing: every clock reading, CPU time and cached
     /// read comes to the runner as a call.
     pub is_logged: bool,
@@ -108,7 +107,7 @@ impl Session {
             clock,
             alarms: Alarms::new()?,
             cache: RefCell::new(cache),
-            first_mappings: RefCell::default(),
+            early_copies: Semaphore::new(view::EARLY_COPIERS),
             is_logged,
             patches_libc,
             cpu,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use roam_protocol::image::FileId;
-use roam_protocol::leased_view::{Entry, Reply, decode_piece};
+use roam_protocol::leased_view::{Entry, Fact, Reply, decode_piece};
 
 use super::Session;
 use crate::transfer::Hint;
@@ -14,6 +14,10 @@ use crate::transfer::Hint;
 const LARGEST_PIECE_BYTES: u64 = 32 << 20;
 /// Up to here, asking where else to get it would cost home about as much as sending it.
 const TINY_PIECE_BYTES: u64 = 16 << 10;
+/// A larger file is fetched only when a body maps it.
+const LARGEST_EARLY_COPY_BYTES: u64 = 64 << 20;
+/// The files of so many pieces are fetched side by side.
+pub const EARLY_COPIERS: usize = 3;
 
 impl Session {
     pub fn on_viewed(self: &Rc<Self>, number: u64, reply: Reply) {
@@ -39,9 +43,22 @@ impl Session {
     }
 
     /// If it cannot be had, the calls that wait for it go home.
-    async fn take_piece(&self, id: FileId) {
+    async fn take_piece(self: &Rc<Self>, id: FileId) {
         let entries = self.read_piece(id).await.inspect_err(|error| tracing::debug!("a piece of the view: {error:#}"));
-        self.cache.borrow_mut().take_piece(entries.unwrap_or_default());
+        let entries = entries.unwrap_or_default();
+        let copy = |entry: &Entry| if let Fact::Copy { id, .. } = entry.fact { Some(id) } else { None };
+        let copies: Vec<_> = entries.iter().filter_map(copy).filter(|id| id.len <= LARGEST_EARLY_COPY_BYTES).collect();
+        self.cache.borrow_mut().take_piece(entries);
+        self.cache.borrow_mut().wake_waiters();
+        // The follower is about to map these, and would wait for each in turn.
+        let session = self.clone();
+        tokio::task::spawn_local(async move {
+            let _turn = session.early_copies.acquire().await;
+            for id in copies {
+                session.open_file(id).await.ok()?;
+            }
+            Some(())
+        });
     }
 
     async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use super::start::Profile;
+use super::start::{Profile, Venue};
 
 /// A job with more programs than this learns nothing of the rest.
 const MOST_PROGRAMS: usize = 1024;
@@ -36,7 +36,7 @@ pub(super) struct Kind {
     /// Its sleepers are not held all together again before this.
     pub left_alone_until: Duration,
     pub start: Profile,
-    pub is_start_homebound: bool,
+    pub venue: Venue,
     verdicts: u32,
     long_fraction: f32,
     has_had_short: bool,

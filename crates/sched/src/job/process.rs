@@ -10,7 +10,7 @@ use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
 use super::spell::Spell;
 use super::stall::Urgency;
-use super::start::Start;
+use super::start::{Start, Venue};
 use super::turn::Turn;
 
 /// Such an image takes about as long to send as to set up, and does not queue behind larger ones.
@@ -206,10 +206,10 @@ impl Process {
         self.start.is_under_way() && kinds[self.kind].start.is_heavy()
     }
 
-    /// Whether that start is for home to make: hosts cannot serve it, or none has yet shown whether they can.
+    /// Whether that start is for home to make: there are few, hosts cannot serve it, or none has yet shown whether they can.
     pub fn starts_at_home(&self, kinds: &Kinds) -> bool {
         let kind = &kinds[self.kind];
-        self.has_heavy_start(kinds) && (kind.is_start_homebound || !kind.start.has_known_end())
+        self.has_heavy_start(kinds) && (kind.venue != Venue::Hosts || !kind.start.has_known_end())
     }
 
     pub fn has_many_children(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Programs whose start is mostly calls. Python with scipy opens 750 files before it computes, and Open MPI 1,400.
 //!
-//! The first few processes start at home, and the rest on their hosts, which answer nearly all such calls. But they cannot for
+//! The first few start at home. If there are many, the rest start on their hosts, which answer nearly all such calls. But they cannot for
 //! some files, such as those that Open MPI reads under /sys. That start would cost home more than making it, so it is *homebound*:
 //! its processes start at home, and leave as soon as that is over. Reads tell when, since siblings make the same number.
 
@@ -26,6 +26,18 @@ const SLACK: (Duration, u64) = (Duration::from_millis(100), 8 << 20);
 /// A start is homebound if it needs so many trips, within this much CPU time on a host. The first start of scipy in a job, which
 /// has each library mapped at home, takes about half as many.
 const HOMEBOUND: (u64, Duration) = (750, Duration::from_secs(2));
+
+/// Up to so many processes at once start at home. Making the leased view and sending it costs home about as much as their starts.
+pub(super) const FEW_STARTS: usize = 8;
+
+/// Where the heavy starts of one kind of process are made. It only ever changes to a later one of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Venue {
+    #[default]
+    HomeWhileFew,
+    Hosts,
+    Homebound,
+}
 
 /// What is known of the starts of one kind of process.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -15,7 +15,7 @@ use super::meter::Meter;
 use super::move_speed::MoveSpeed;
 use super::process::{Process, Role, Work};
 use super::sample::Sample;
-use super::start::{Profile, Start};
+use super::start::{FEW_STARTS, Profile, Start, Venue};
 use super::turn::NEGLIGIBLE_BYTES;
 use super::{Order, Reason};
 
@@ -156,6 +156,10 @@ impl Table {
         {
             kinds[kind].bytes = 0;
         }
+        let latest = self.processes.values().rev().take(8 * FEW_STARTS);
+        if latest.filter(|other| other.kind == kind).count() >= FEW_STARTS {
+            self.kinds[kind].venue = self.kinds[kind].venue.max(Venue::Hosts);
+        }
         self.admit(now, birth, process);
     }
 
@@ -199,7 +203,9 @@ impl Table {
         }
         let bytes_before = process.meter.own_bytes();
         process.meter.observe(sample, core_fraction);
-        kind.is_start_homebound |= process.start.proves_homebound(&sample);
+        if process.start.proves_homebound(&sample) {
+            kind.venue = Venue::Homebound;
+        }
         process.start.observe(&sample, process.meter.own_bytes(), &mut kind.start);
         if process.has_turn() {
             return process.turn.observe(process.meter.own_bytes().saturating_sub(bytes_before));
@@ -290,7 +296,7 @@ impl Table {
 
     pub fn has_starts_to_make(&self, kind: KindId) -> bool {
         let is_unstarted = |process: &Process| process.kind == kind && process.role == Role::Newborn;
-        self.kinds[kind].is_start_homebound
+        self.kinds[kind].venue != Venue::Hosts
             && self.kinds[kind].start.has_known_end()
             && self.processes.values().rev().any(is_unstarted)
     }

@@ -12,6 +12,7 @@ use roam_protocol::local::Destination;
 use super::claims::Sites;
 use super::process::{Process, State};
 use super::site::Site;
+use super::start::Venue;
 use super::table::{Birth, Table};
 use super::turn::NEGLIGIBLE_BYTES;
 use super::{Order, Reason};
@@ -191,7 +192,7 @@ impl Terms<'_> {
     /// later than the first. So at first those that no host has taken are made side by side.
     fn first_starts(&self, now: Duration, table: &Table) -> Vec<Birth> {
         let is_first = |process: &Process| {
-            let is_homebound = table.kinds[process.kind].is_start_homebound;
+            let is_homebound = table.kinds[process.kind].venue != Venue::Hosts;
             let from = process.since + if is_homebound { Duration::ZERO } else { HOSTS_LEAD };
             (from..from + FIRST_STARTS.1).contains(&now) && process.has_heavy_start(&table.kinds) && is_waiting(process)
         };

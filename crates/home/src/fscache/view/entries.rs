@@ -5,9 +5,9 @@ use std::sync::{Arc, Weak};
 
 use roam_net::blob::Blob;
 use roam_os::disk::HeldFile;
-use roam_protocol::fscache::{CacheLease, LookupContext};
+use roam_protocol::fscache::CacheLease;
 use roam_protocol::image::FileId;
-use roam_protocol::leased_view::{Entry, Fact, HeldId, MOST_ENTRIES, Query, Topic};
+use roam_protocol::leased_view::{Entry, Fact, HeldId, MOST_ENTRIES, Query};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -35,8 +35,8 @@ pub struct Entries {
     next: u64,
     /// The slots that were not known to be void at the last sweep.
     places: HashMap<Query, u64>,
-    /// The latest slot that has opened a file, by its device and inode, and that of its copy.
-    openings: HashMap<[u64; 2], u64>,
+    /// The latest slot that has opened a file, by its lease and the rights, and that of its copy.
+    openings: HashMap<(CacheLease, u32), u64>,
     copies: HashMap<CacheLease, u64>,
     pieces: Vec<Weak<Piece>>,
     open_files: u64,
@@ -115,25 +115,23 @@ impl Entries {
         self.next += 1;
         self.replaced.extend(self.places.insert(entry.query.clone(), place));
         if let Fact::Opened { file, .. } = &entry.fact {
-            self.openings.insert([file.status[0], file.status[1]], place);
+            self.openings.insert((file.lease, entry.query.context.rights), place);
         }
         self.open_files += u64::from(file.is_some());
         self.slots.entry(place).or_insert(Slot { entry, file, made: Instant::now(), source: None, piece: None })
     }
 
-    /// The lease of the file with this device and inode and whose it is, if it has been opened and has no copy yet.
-    pub fn lacks_copy(&self, file: [u64; 2]) -> Option<(CacheLease, LookupContext)> {
-        let Entry { query, fact: Fact::Opened { file, .. }, .. } = &self.slots.get(self.openings.get(&file)?)?.entry
-        else {
-            return None;
-        };
-        (!self.copies.contains_key(&file.lease)).then_some((file.lease, query.context))
+    /// The file with this lease, if it has been opened with those rights.
+    pub fn opened(&self, lease: CacheLease, rights: u32) -> Option<Arc<HeldFile>> {
+        self.slots.get(self.openings.get(&(lease, rights))?)?.file.clone()
     }
 
-    pub fn add_copy(&mut self, (lease, context): (CacheLease, LookupContext), source: Arc<Source>, may_share: bool) {
-        let (query, fact) = (Query::new(context, Topic::Copy(lease)), Fact::Copy { id: source.id, may_share });
+    pub fn add_copy(&mut self, query: &Query, lease: CacheLease, source: Arc<Source>, may_share: bool) -> Slot {
         self.copies.insert(lease, self.next);
-        self.add(Entry { query, leases: vec![lease], fact }, None).source = Some(source);
+        let fact = Fact::Copy { id: source.id, may_share };
+        let slot = self.add(Entry { query: query.clone(), leases: vec![lease], fact }, None);
+        slot.source = Some(source);
+        slot.clone()
     }
 
     /// The piece that has this entry. If there is none, one is cut from it and those that were asked for next.

@@ -45,7 +45,7 @@ impl Inquiry<'_> {
         match topic {
             Topic::Path { path, follows_link, want } => self.find_path(path, *follows_link, *want),
             Topic::WorkingFolder => self.find_working_folder(),
-            Topic::Copy(_) => bail!("no deputy has mapped it yet"),
+            Topic::Copy(_) => bail!("a copy takes more than a look"),
         }
     }
 

@@ -2,9 +2,11 @@
 
 mod entries;
 mod facts;
+mod trail;
 
 use std::fs::File;
 use std::io::Write;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,16 +21,18 @@ use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, Query, 
 use roam_protocol::link::ToHost;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 pub use self::entries::Entries;
 use self::entries::{Piece, Slot};
 use self::facts::{Finding, Inquiry};
+use self::trail::Step;
+pub use self::trail::Trail;
 use super::leases::CacheLeases;
-use super::mounts::Inode;
 use super::paths::{Origins, Rights};
 use super::{CacheClient, CacheServer, State};
+use crate::files::mapped::Mapped;
 use crate::files::sources::Source;
-use crate::files::watches::Watches;
 
 /// A host that follows waits so long for more entries, for each of its run. That is more than the first process takes
 /// for one, so the pieces grow, while a host that follows by chance loses little.
@@ -38,9 +42,35 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
 const AHEAD_FOR_EACH: usize = 8;
 const LONGEST_RUN: u32 = 128;
 const UNTOLD_CHANGE: &str = "a guest of that host has yet to be told of a change";
+/// The keeper cuts a piece after so many steps of the trail, which take it some 20 ms.
+const STEPS_IN_PIECE: usize = 128;
+/// It waits so long for the scouts, and a follower for that piece.
+const SCOUTS_POLL: Duration = Duration::from_millis(50);
+const PIECE_POLL: Duration = Duration::from_millis(10);
 const MOST_KINDS_OF_RIGHTS: usize = 256;
 
+/// The thread for which entries are made.
+struct Asker {
+    process: Task,
+    origins: Origins,
+}
+
+impl Asker {
+    fn of(pid: Pid, tid: Pid) -> std::io::Result<Self> {
+        let process = Task::of(pid.0)?;
+        Ok(Self { origins: Origins::of(&process, tid)?, process })
+    }
+}
+
 impl CacheServer {
+    /// A process of this user has just begun that program at home.
+    pub fn note_start(&self, program: PathBuf, (pid, uid): (Pid, u32)) {
+        let is_alive = |sibling: Pid| Task::of(sibling.0).is_ok();
+        if self.trail.lock().note_start(program, pid, is_alive) {
+            Trail::record(self.trail.clone(), uid);
+        }
+    }
+
     /// For a link thread. `pid` is that of the body whose thread asks. An answer could tell any of the host's guests of a write to a
     /// file that it maps, or of a lowered limit. So none is given unless `is_up_to_date` holds once it has been found.
     pub fn ask(
@@ -83,30 +113,6 @@ impl CacheServer {
         self.state.lock().entries.source(lease)
     }
 
-    /// A deputy has mapped this descriptor, and its body is given `source`. Hosts may do the same from now on.
-    pub fn note_mapped(
-        &self,
-        process: &Task,
-        descriptor: i32,
-        source: Arc<Source>,
-        may_share: bool,
-        watches: &Watches,
-    ) {
-        let (Ok(status), Ok(mapped)) = (process.descriptor_status(descriptor), Inode::of(&source.file().place)) else {
-            return;
-        };
-        let file = [mapped.device, mapped.number];
-        let Some(opening) = self.state.lock().entries.lacks_copy(file).filter(|_| mapped == status.into()) else {
-            return;
-        };
-        // The hash has to be true at some moment at which the lease stands.
-        watches.catch_up();
-        let State { watcher: Some(watcher), entries, .. } = &mut *self.state.lock() else { return };
-        if !source.has_changed() && watcher.leases.stand(&[opening.0]) && entries.lacks_copy(file) == Some(opening) {
-            entries.add_copy(opening, source, may_share);
-        }
-    }
-
     /// If it is a piece of the view.
     pub fn piece(&self, id: FileId) -> Option<Arc<Blob>> {
         self.state.lock().entries.blob(id)
@@ -124,6 +130,9 @@ impl CacheServer {
             return self.context_of(host, pid, ask.tid).map(|context| send(Reply::Context(context)));
         };
         ensure!(host.rights.lock().contains(&query.context.rights), "none of its guests has those rights");
+        if self.trail.lock().note_ask(&query.topic, ask.run) {
+            tokio::spawn(self.clone().run_ahead(Asker::of(pid, ask.tid)?, query.context.rights));
+        }
         let known = self.with_view(|entries, leases| entries.find(query, leases).cloned());
         if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
             && let Some(piece) = self.piece_for(slot, ask.run).await
@@ -145,7 +154,10 @@ impl CacheServer {
             return self.with_view(give).context("the cache has stopped");
         }
         let is_new = known.is_none();
-        let slot = known.map_or_else(|| self.inquire(pid, ask.tid, query), Ok)?;
+        let slot = match known {
+            Some(slot) => slot,
+            None => self.add_entry(&Asker::of(pid, ask.tid)?, query).await?,
+        };
         let entry = if slot.file.is_some() {
             // A few bytes from the host ask for a great many, so these are read no faster than its link takes them.
             let _turn = host.reading.acquire().await?;
@@ -182,33 +194,84 @@ impl CacheServer {
         Ok(LookupContext { rights, folder: origins.folder_id() })
     }
 
-    /// Adds the entry for a query that is new to the job.
-    fn inquire(self: &Arc<Self>, pid: Pid, tid: Pid, query: &Query) -> anyhow::Result<Slot> {
-        let process = Task::of(pid.0)?;
-        let origins = Origins::of(&process, tid)?;
+    /// Makes the entries that the trail foretells, and pieces of them.
+    async fn run_ahead(self: Arc<Self>, asker: Asker, rights: u32) {
+        let context = LookupContext { rights, folder: asker.origins.folder_id() };
+        while let Some(steps) = { self.trail.lock().next(STEPS_IN_PIECE) } {
+            let (has_caught_up, mut queries) = (steps.len() < STEPS_IN_PIECE, Vec::new());
+            for step in steps {
+                let (Step::Ask(topic) | Step::Map(topic)) = &step;
+                let query = Query::new(context, topic.clone());
+                let fact = self.fact_of(&asker, &query).await;
+                queries.push(query);
+                if let (Step::Map(_), Some(Fact::Opened { file, .. })) = (step, fact) {
+                    self.fact_of(&asker, &Query::new(context, Topic::Copy(file.lease))).await;
+                }
+                tokio::task::yield_now().await;
+            }
+            for query in queries {
+                self.piece_with(&query).await;
+            }
+            if has_caught_up {
+                tokio::time::sleep(SCOUTS_POLL).await;
+            }
+        }
+    }
+
+    async fn fact_of(self: &Arc<Self>, asker: &Asker, query: &Query) -> Option<Fact> {
+        match self.with_view(|entries, leases| Some(entries.find(query, leases)?.entry.fact.clone())) {
+            None => self.add_entry(asker, query).await.ok().map(|slot| slot.entry.fact),
+            known => known,
+        }
+    }
+
+    /// For a query that is new to the job.
+    async fn add_entry(self: &Arc<Self>, asker: &Asker, query: &Query) -> anyhow::Result<Slot> {
+        let Topic::Copy(lease) = query.topic else { return self.inquire(asker, query) };
+        let opened = self.state.lock().entries.opened(lease, query.context.rights).context("it has not been opened")?;
+        let file = Mapped::of_input(&self.files.servers, &opened)?;
+        let source = self.files.identify(&file).await?;
+        let may_share = file.local_version().is_some_and(|version| file.is_constant(&version));
+        // The hash has to be true at some moment at which the lease stands.
+        self.files.watches.catch_up();
+        let add = |entries: &mut Entries, leases: &mut CacheLeases| {
+            (!source.has_changed() && leases.stand(&[lease])).then_some(())?;
+            let known = entries.find(query, leases).cloned();
+            known.or_else(|| Some(entries.add_copy(query, lease, source, may_share)))
+        };
+        self.with_view(add).context("it has changed")
+    }
+
+    fn inquire(self: &Arc<Self>, Asker { process, origins }: &Asker, query: &Query) -> anyhow::Result<Slot> {
         let state = &mut *self.state.lock();
         let rights = state.rights[query.context.rights as usize].clone();
         // Other hosts will get this entry, so the asker's word is not enough.
         let true_context = LookupContext { folder: origins.folder_id(), ..query.context };
-        ensure!(rights.fit(&origins) && *query == Query::new(true_context, query.topic.clone()), "it is elsewhere");
+        ensure!(rights.fit(origins) && *query == Query::new(true_context, query.topic.clone()), "it is elsewhere");
         let (is_full, held, is_alike) = (state.entries.is_full(), state.entries.next_id(), rights.is_plain);
         let opens_alike = is_alike && !state.has_own_rules;
-        let watcher = self.watcher_for(state, &process)?;
+        let watcher = self.watcher_for(state, process)?;
         if is_full {
             watcher.forget_all();
             anyhow::bail!("the view is full");
         }
-        let inquiry = Inquiry { watcher, origins: &origins, is_alike, opens_alike, held };
+        let inquiry = Inquiry { watcher, origins, is_alike, opens_alike, held };
         let Finding { leases, fact, file } = rights.files.exercise(|| inquiry.find(&query.topic))??;
         Ok(state.entries.add(Entry { query: query.clone(), leases, fact }, file).clone())
     }
 
     /// A host that is close behind the first process waits for it to get ahead.
     async fn piece_for(&self, slot: &Slot, run: u32) -> Option<Arc<Piece>> {
-        if slot.piece.is_none() {
-            tokio::time::sleep_until(slot.made + LONGEST_PATIENCE.min(PATIENCE_FOR_EACH * run)).await;
+        let (query, until) = (&slot.entry.query, slot.made + LONGEST_PATIENCE.min(PATIENCE_FOR_EACH * run));
+        let is_cut = || self.with_view(|entries, leases| entries.find(query, leases)?.piece.clone()).is_some();
+        while Instant::now() < until && !is_cut() {
+            tokio::time::sleep(PIECE_POLL).await;
         }
-        let piece = self.with_view(|entries, leases| entries.piece_with(&slot.entry.query, leases))?;
+        self.piece_with(query).await
+    }
+
+    async fn piece_with(&self, query: &Query) -> Option<Arc<Piece>> {
+        let piece = self.with_view(|entries, leases| entries.piece_with(query, leases))?;
         let make = async || {
             let slots = |entries: &mut Entries, _: &mut _| {
                 Some(piece.slots.iter().filter_map(|place| entries.get(*place).cloned()).collect())

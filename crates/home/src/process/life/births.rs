@@ -305,6 +305,7 @@ impl Process {
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
         self.survey_descriptors(was_away);
+        self.offer_as_scout();
         // It only makes the count exact, and must not cost the process its life.
         let _ = self.let_nproc_count(&command);
         self.show_baseline().await

@@ -10,6 +10,7 @@ use roam_os::task::Task;
 use roam_os::tracee::Tracee;
 use roam_protocol::deferred::{Deferral, Deferred, MOST_OPENS};
 use roam_protocol::link::Order;
+use roam_protocol::marshal::Packet;
 use roam_protocol::{Epoch, Pid};
 use rustix::fs::{AtFlags, FileType, statat};
 
@@ -31,8 +32,12 @@ pub struct Terms {
 }
 
 impl Process {
-    /// Goes just before the reply to an `open`.
-    pub fn offer_deferral(&mut self, task: &Task) {
+    /// Goes just before the reply to an `open`. A process that only writes files is spared the cost.
+    pub fn offer_deferral(&mut self, task: &Task, open: &Packet) {
+        let flags = open.args()[if open.nr() == libc::SYS_open as u64 { 1 } else { 2 }];
+        if flags as i32 & libc::O_ACCMODE != libc::O_RDONLY {
+            return;
+        }
         let Some((body, deputy)) = self.record.live().map(|body| body.epoch).zip(self.role.deputy_mut()) else {
             return;
         };
@@ -41,7 +46,10 @@ impl Process {
         deputy.deferral = Some(terms);
         let promise = |open| self.record.descriptor_limit.promise(self.pid.0, open + SPARE_DESCRIPTORS);
         if terms.may_defer && count_descriptors(task).is_ok_and(promise) {
-            self.order(Order::Deferral(Deferral::Room));
+            let taken = task.descriptors().map_or(u64::MAX, |all| {
+                all.take_while(|number| *number < u64::BITS as i32).fold(0, |taken, number| taken | 1 << number)
+            });
+            self.order(Order::Deferral(Deferral::Room { free: !taken }));
         }
     }
 
@@ -62,15 +70,6 @@ impl Process {
             self.order(Order::Deferral(Deferral::NoRoom));
             self.record.descriptor_limit.withdraw();
         }
-    }
-
-    /// The deputy thread has mapped this descriptor there, and its body is to have a copy. Other bodies may then map that at once.
-    pub fn offer_copy(&self, thread: &Tracee, descriptor: i32, address: u64) -> io::Result<()> {
-        if let Some(source) = self.role.deputy().and_then(|deputy| deputy.copies.source_at(address)) {
-            let may_share = source.file().local_version().is_some_and(|version| source.file().is_constant(&version));
-            self.job.cache.note_mapped(&thread.task()?, descriptor, source.clone(), may_share, &self.job.files.watches);
-        }
-        Ok(())
     }
 
     /// A parked thread with which to catch up. If there is none, one is stopped, and `release` does the rest.

@@ -1,6 +1,7 @@
 //! Follows what a process does that bears on the caching of its files: see `fscache::SharedFiles`.
 
 use roam_abi::filter::{Exposure, exposure};
+use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::fscache::opens_input;
 use roam_protocol::link::Order;
@@ -42,6 +43,16 @@ impl Process {
             self.shared_files = SharedFiles::survey(self.pid, &unshared);
         } else if !self.shared_files.is_known() && (self.record.is_held_here() || self.job.surveys.try_spend()) {
             self.shared_files = SharedFiles::survey(self.pid, &[]);
+        }
+    }
+
+    /// It has just begun a program, whose start may show what its siblings will ask for on hosts.
+    pub fn offer_as_scout(&self) {
+        let program = || Task::of(self.pid.0)?.read_link("exe");
+        if self.job.spec.recovery.is_none()
+            && let Ok(program) = program()
+        {
+            self.job.cache.note_start(program, (self.pid, self.job.spec.uid));
         }
     }
 

@@ -246,10 +246,7 @@ impl Process {
                 let range = if is_segment { region.range.clone() } else { pages(result as u64, args[1]) };
                 self.forget_copies(&range);
                 match self.outcome_of_map(tid, region, range.clone()).await {
-                    Ok(mapped) => {
-                        self.offer_copy(&tracee, args[4] as i32, range.start)?;
-                        outcome = mapped;
-                    }
+                    Ok(mapped) => outcome = mapped,
                     Err(obstacle) => {
                         let deputy = self.role.deputy_mut().context("no deputy")?;
                         deputy.untold = ranges::union(&deputy.untold, &[range]);
@@ -261,7 +258,7 @@ impl Process {
                 let task = tracee.task()?;
                 self.recall_for(obstacles::descriptor(self.pid, &task, result as i32));
                 self.offer_file(tid, &packet, result as i32).await;
-                self.offer_deferral(&task);
+                self.offer_deferral(&task, &packet);
             }
             nr if privileges::may_change(nr as u64, &args) => {
                 self.recall_for(privileges::check(tid, self.job.spec.uid))

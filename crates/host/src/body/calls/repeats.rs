@@ -6,7 +6,7 @@ use roam_image::window::Window;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheLease, CacheRequest, FromCache};
-use roam_protocol::leased_view::{Query, Topic, Want};
+use roam_protocol::leased_view::{Query, Subject};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
 use roam_protocol::replay::{Digest, Value};
@@ -34,60 +34,6 @@ pub struct Cacheable {
     /// Those that stood before the call left, and those that were requested just before it.
     leases: Vec<CacheLease>,
     requested: Option<Requested>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Subject {
-    Path { folder: i32, follows_link: bool, want: Want },
-    WorkingFolder,
-    Itself,
-    Parent,
-}
-
-impl Subject {
-    fn of(nr: u64, args: &[u64; 6]) -> Option<Self> {
-        const NO_FOLLOW: i32 = libc::AT_SYMLINK_NOFOLLOW;
-        /// They make no difference to a path that can be leased.
-        const IDLE: i32 = libc::AT_NO_AUTOMOUNT | libc::AT_EMPTY_PATH;
-        let [first, second, third, fourth, ..] = args.map(|arg| arg as i32);
-        let path = |follows_link, want| Self::Path { folder: libc::AT_FDCWD, follows_link, want };
-        let path_at = |flags: i32, idle: i32, want| {
-            let follows_link = flags & NO_FOLLOW == 0;
-            (flags & !(idle | NO_FOLLOW) == 0).then_some(Self::Path { folder: first, follows_link, want })
-        };
-        let access = |mode: i32| (0..=0o7).contains(&mode).then_some(Want::Access(mode as u32));
-        Some(match nr as i64 {
-            libc::SYS_stat => path(true, Want::Status),
-            libc::SYS_lstat => path(false, Want::Status),
-            libc::SYS_newfstatat => path_at(fourth, IDLE, Want::Status)?,
-            libc::SYS_statx if fourth >= 0 => {
-                path_at(third, IDLE | libc::AT_STATX_DONT_SYNC, Want::ExtendedStatus(fourth as u32))?
-            }
-            libc::SYS_access => path(true, access(second)?),
-            libc::SYS_faccessat => path_at(0, 0, access(third)?)?,
-            libc::SYS_faccessat2 => path_at(fourth, libc::AT_EACCESS, access(third)?)?,
-            libc::SYS_readlink if third > 0 => path(false, Want::Target),
-            libc::SYS_readlinkat if fourth > 0 => path_at(NO_FOLLOW, 0, Want::Target)?,
-            libc::SYS_getcwd => Self::WorkingFolder,
-            libc::SYS_getuid | libc::SYS_geteuid | libc::SYS_getgid | libc::SYS_getegid => Self::Itself,
-            libc::SYS_getresuid | libc::SYS_getresgid => Self::Itself,
-            libc::SYS_clock_getres if (0..=libc::CLOCK_BOOTTIME).contains(&first) => Self::Itself,
-            libc::SYS_getppid => Self::Parent,
-            _ => return None,
-        })
-    }
-
-    fn topic(self, packet: &Packet) -> Option<Topic> {
-        match self {
-            Self::Path { folder, follows_link, want } => {
-                let path = packet.as_path()?;
-                let has_origin = *path.first()? == b'/' || folder == libc::AT_FDCWD;
-                has_origin.then(|| Topic::Path { path: path.to_vec().into(), follows_link, want })
-            }
-            Self::WorkingFolder => Some(Topic::WorkingFolder),
-            Self::Itself | Self::Parent => None,
-        }
-    }
 }
 
 /// Every other call that could goes home.
@@ -119,7 +65,7 @@ impl Body {
         if self.log.is_replayed() {
             return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt)).map(|()| None);
         }
-        let topic = subject.topic(&packet);
+        let topic = subject.topic(packet.as_path());
         let (scope, leases) = match topic.clone().map(|topic| self.look_in_view(tid, notice, topic)) {
             Some(Lookup::Stalled) => return Ok(None),
             Some(Lookup::Known(viewed)) => match &viewed.known {

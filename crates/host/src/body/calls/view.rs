@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
-use roam_protocol::fscache::{CacheLease, LONGEST_PATH, LookupContext};
+use roam_protocol::fscache::{CacheLease, LookupContext};
 use roam_protocol::image::FileId;
 use roam_protocol::leased_view::{Query, Topic, Want};
 use roam_protocol::link::ToHome;
@@ -46,10 +46,6 @@ impl<T> Lookup<T> {
     }
 }
 
-fn may_be_leased(path: &[u8]) -> bool {
-    (1..=LONGEST_PATH).contains(&path.len()) && !path.starts_with(b"/proc/") && !path.starts_with(b"/sys/")
-}
-
 impl Body {
     /// What an `open` for reading gives: the file, or else the call's result. `path` has no NUL.
     pub fn open_in_view(
@@ -77,7 +73,7 @@ impl Body {
 
     /// What is known may be relied on now.
     pub fn look_in_view(&mut self, tid: Pid, notice: &Notice, topic: Topic) -> Lookup<Rc<Viewed>> {
-        if matches!(&topic, Topic::Path { path, .. } if !may_be_leased(path)) || !self.is_own_thread(tid) {
+        if !topic.may_be_leased() || !self.is_own_thread(tid) {
             return Lookup::Unknown;
         }
         let Some(thread) = self.threads.get_mut(&tid) else { return Lookup::Unknown };

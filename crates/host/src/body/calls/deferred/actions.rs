@@ -3,19 +3,22 @@
 //! An action changes only by a call that sets it or by a delivery of its signal, and the runner sees both.
 
 use roam_abi::cpu::signal_bit;
+use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::deferred::{Deferred, SIGNALS, SignalAction};
 use roam_protocol::link::Request;
 
 use crate::body::Body;
+use crate::body::calls::reads::Verdict;
+use crate::session::Meter;
 
 /// With this question, home is asked for the whole list.
-const LISTED_AT: u64 = 3;
+const LISTED_AT: u64 = 2;
 
 #[derive(Default)]
 pub struct Actions {
     listed: Vec<SignalAction>,
-    /// The signals that this body has set or taken.
+    /// The signals that this body has set or taken since it asked for that.
     changed: u64,
     questions: u64,
 }
@@ -46,20 +49,24 @@ impl Actions {
 }
 
 impl Body {
-    pub(super) fn tell_action(
-        &mut self,
-        tid: Pid,
-        [signal, new, old, len, ..]: [u64; 6],
-    ) -> anyhow::Result<Option<i64>> {
+    pub(super) fn tell_action(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Verdict> {
+        let [signal, new, old, len, ..] = notice.args;
         if new != 0 || len != 8 {
-            return Ok(None);
+            return Ok(Verdict::Forward);
         }
         self.deferring.actions.questions += 1;
         if self.deferring.actions.questions == LISTED_AT {
+            // Another thread's change might be made after the list.
+            if self.reaches().next().is_none() {
+                self.deferring.actions.changed = 0;
+            }
             self.defer(Deferred::ListActions)?;
             self.send_deferred();
+            self.meter(Meter::count_late_call);
+            return self.stall(tid, *notice, false).map(|()| Verdict::Stall);
         }
         let (tracee, action) = (self.tracee(tid)?, self.deferring.actions.get(signal as i32));
-        Ok(action.and_then(|action| tracee.write_words(old, &action).ok()).map(|()| 0))
+        let is_told = action.is_some_and(|action| tracee.write_words(old, &action).is_ok());
+        Ok(if is_told { Verdict::Answer(0) } else { Verdict::Forward })
     }
 }

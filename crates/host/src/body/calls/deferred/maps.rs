@@ -1,23 +1,17 @@
 //! Mappings that the body makes before its deputy does.
 
 use std::ops::Range;
-use std::rc::Rc;
 
 use roam_abi::cpu::{PAGE, USER_END};
 use roam_image::memory::pages;
 use roam_image::script::{Script, is_error};
-use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::deferred::Deferred;
-use roam_protocol::fscache::CacheLease;
-use roam_protocol::image::FileId;
 
-use super::LONGEST_DELAY_NS;
 use crate::body::Body;
 use crate::body::calls::mappings::{FIXED, HINTS};
 use crate::body::calls::view::Lookup;
-use crate::session::Session;
 
 const PRIVATE: u64 = libc::MAP_PRIVATE as u64;
 const SHARED: u64 = libc::MAP_SHARED as u64;
@@ -27,22 +21,6 @@ const PROTECTIONS: u64 = (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC) 
 const MOST_WRITABLE_BYTES: u64 = 256 << 20;
 /// Every file system can be mapped as far as this.
 const FURTHEST_BYTES: u64 = 1 << 31;
-
-/// Home learns which copy stands for a file from one real mapping. Siblings that start together wait for that of one of them, for
-/// as long as this lives.
-pub struct FirstMapping {
-    session: Rc<Session>,
-    file: CacheLease,
-    /// Its body may have been stopped meanwhile.
-    pub until_ns: u64,
-}
-
-impl Drop for FirstMapping {
-    fn drop(&mut self) {
-        self.session.first_mappings.borrow_mut().remove(&self.file);
-        self.session.cache.borrow_mut().wake_waiters();
-    }
-}
 
 fn is_plain([_, len, protection, flags, _, offset]: [u64; 6]) -> bool {
     let is_allowed = match flags & !(FIXED | HINTS) {
@@ -65,7 +43,7 @@ impl Body {
         let Some((leases, file)) = requested.get().and_then(|it| Some((&it.leases, it.file.as_ref()?.lease))) else {
             return Ok(Lookup::Unknown);
         };
-        let id = match self.find_copy(tid, notice, file)? {
+        let id = match self.copy_in_view(tid, notice, file) {
             Lookup::Known((id, may_share)) if may_share || flags & SHARED == 0 => id,
             Lookup::Stalled => return Ok(Lookup::Stalled),
             _ => return Ok(Lookup::Unknown),
@@ -95,25 +73,6 @@ impl Body {
         }
         self.defer(Deferred::Map { descriptor, file, range, protection, flags: flags & !FIXED, offset })?;
         Ok(Lookup::Known(result))
-    }
-
-    fn find_copy(&mut self, tid: Pid, notice: &Notice, file: CacheLease) -> anyhow::Result<Lookup<(FileId, bool)>> {
-        let is_first = self.deferring.first_mapping.as_ref().is_some_and(|first| first.file == file);
-        if !is_first && self.session.first_mappings.borrow().contains(&file) {
-            return self.stall(tid, *notice, false).map(|()| Lookup::Stalled);
-        }
-        let lookup = self.copy_in_view(tid, notice, file);
-        match lookup {
-            Lookup::Known(_) if is_first => self.deferring.first_mapping = None,
-            Lookup::Stalled if !is_first => {
-                let (session, until_ns) = (self.session.clone(), monotonic_ns() + LONGEST_DELAY_NS);
-                session.alarms.set(until_ns, &self.handle.wakeup)?;
-                session.first_mappings.borrow_mut().insert(file);
-                self.deferring.first_mapping = Some(FirstMapping { session, file, until_ns });
-            }
-            _ => {}
-        }
-        Ok(lookup)
     }
 
     /// Returns false if the deputy has to unmap the range first. Otherwise the body must do so at once.

@@ -18,11 +18,10 @@ use roam_protocol::fscache::{CacheLease, FromCache};
 use roam_protocol::link::{Outcome, Request};
 
 use self::actions::Actions;
-use self::maps::FirstMapping;
 use self::numbers::Numbers;
 use self::opens::Opened;
 use self::reach::{Reach, takes_record_lock};
-use self::unseen::Unseen;
+use self::unseen::{Rush, Unseen};
 use crate::body::Body;
 use crate::fscache::Hold;
 use crate::session::Meter;
@@ -46,15 +45,15 @@ pub struct Deferring {
     /// Counts what may have changed them at home.
     renumberings: u64,
     /// `Deferral::Room` has come, and its reply not yet.
-    has_room: bool,
+    offer: Option<Numbers>,
     /// The end of the lease on that room, and whether home has been asked to renew it.
     room_until_ns: u64,
     is_renewing: bool,
     may_hold_locks: bool,
     unseen: Option<Unseen>,
+    rush: Rush,
     /// The descriptors that were handed out here, and that no call has used at home.
     opened: HashMap<i32, Opened>,
-    first_mapping: Option<FirstMapping>,
     pub actions: Actions,
 }
 
@@ -87,34 +86,35 @@ impl Body {
 
     pub fn end_trip(&mut self, tid: Pid, Trip { reach, numbers, renumberings, left_ns }: Trip, outcome: &Outcome) {
         let (is_own, deferring) = (self.is_own_thread(tid), &mut self.deferring);
-        deferring.first_mapping = None;
-        let has_room = std::mem::take(&mut deferring.has_room) && !deferring.may_hold_locks;
-        if has_room {
+        let offer = deferring.offer.take().filter(|_| !deferring.may_hold_locks);
+        if offer.is_some() {
             deferring.room_until_ns = left_ns + ROOM_LEASE_NS;
         }
         if let Outcome::Done { result, .. } = *outcome
             && is_own
             && renumberings == Some(deferring.renumberings)
-            && (has_room || reach != Reach::Opens || result < 0)
         {
-            deferring.numbers = numbers.after(reach, result);
+            deferring.numbers = offer.filter(|_| reach == Reach::Opens).unwrap_or(numbers.after(reach, result));
         }
     }
 
     pub fn on_deferral(&mut self, deferral: Deferral) {
         match deferral {
-            Deferral::Room => self.deferring.has_room = true,
+            Deferral::Room { free } => self.deferring.offer = Some(Numbers::of_free(free)),
             Deferral::StillRoom(asked_ns) => self.end_renewal(asked_ns.saturating_add(ROOM_LEASE_NS)),
             Deferral::NoRoom => {
                 self.deferring.forget_numbers();
-                self.deferring.has_room = false;
+                self.deferring.offer = None;
                 self.end_renewal(0);
             }
             Deferral::CaughtUp => {
                 self.deferring.unconfirmed.pop_front();
                 self.count_down_unseen();
             }
-            Deferral::Actions(actions) => self.deferring.actions.learn(actions),
+            Deferral::Actions(actions) => {
+                self.deferring.actions.learn(actions);
+                self.session.cache.borrow_mut().wake_waiters();
+            }
         }
     }
 
@@ -158,7 +158,7 @@ impl Body {
 
     /// To be called at each turn.
     pub fn send_deferred_if_due(&mut self) {
-        self.deferring.first_mapping.take_if(|first| first.until_ns <= monotonic_ns());
+        self.send_lasting_open();
         let lead_ns = if self.has_unseen_open() { 0 } else { CLOSING_NS };
         let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns() + lead_ns);
         if is_due || self.may_map_stale_copy() {

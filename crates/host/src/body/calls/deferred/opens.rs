@@ -70,7 +70,7 @@ impl Body {
         let result = match nr {
             libc::SYS_open => return self.defer_open(tid, notice, AT_FDCWD, first, second as i32),
             libc::SYS_openat => return self.defer_open(tid, notice, first as i32, second, third as i32),
-            libc::SYS_rt_sigaction => self.tell_action(tid, notice.args)?,
+            libc::SYS_rt_sigaction => return self.tell_action(tid, notice),
             _ => self.use_opened(tid, nr, notice.args)?,
         };
         Ok(result.map_or(Verdict::Forward, Verdict::Answer))
@@ -106,7 +106,7 @@ impl Body {
             Lookup::Stalled => return Ok(Verdict::Stall),
             _ => return Ok(Verdict::Forward),
         };
-        self.set_unseen(Some(descriptor));
+        self.begin_unseen(descriptor);
         self.defer(Deferred::Open { descriptor, file: file.held, flags })?;
         self.deferring.numbers.open(descriptor);
         self.descriptors.forget(descriptor);
@@ -126,13 +126,16 @@ impl Body {
         [first, second, third, fourth, ..]: [u64; 6],
     ) -> anyhow::Result<Option<i64>> {
         let (thread, descriptor) = (self.tracee(tid)?, first as i32);
+        if nr == SYS_close {
+            self.count_close();
+        }
         let is_unsent = self.deferring.unsent_open() == Some(descriptor);
         let Some(opened) = self.deferring.opened.get_mut(&descriptor) else { return Ok(None) };
         let is_leased = opened.file.grant.get().is_some_and(|grant| self.session.may_rely_on(&grant.leases));
         let is_empty_path = || fourth as i32 == AT_EMPTY_PATH && thread.read(second, 1).is_ok_and(|path| path == [0]);
         Ok(match (nr, second as i32) {
             (libc::SYS_close, _) if is_unsent => {
-                self.set_unseen(None);
+                self.end_unseen();
                 self.deferring.opened.remove(&descriptor);
                 self.deferring.numbers.close(descriptor);
                 self.descriptors.forget(descriptor);

@@ -20,6 +20,7 @@ pub enum Reach {
 impl Reach {
     pub fn of(request: &Request) -> Self {
         match request {
+            Request::Packet(packet) if packet.nr() == SYS_prlimit64 as u64 && packet.input_bytes() == 0 => Self::Blind,
             Request::Packet(packet) => Self::of_call(packet.nr() as i64, packet.args().map(|arg| arg as i32)),
             Request::Access(..) | Request::TakeSignals => Self::Looks,
             Request::Clone { flags } if flags & CLONE_PIDFD as u64 == 0 => Self::Alters,
@@ -40,6 +41,7 @@ impl Reach {
             SYS_nanosleep | SYS_clock_nanosleep | SYS_futex | SYS_wait4 | SYS_waitid | SYS_sched_yield => Self::Looks,
             SYS_pause | SYS_rt_sigtimedwait | SYS_rt_sigsuspend | SYS_recvfrom | SYS_sendto => Self::Looks,
             SYS_ioctl if [TCGETS, TCGETS2, TIOCGWINSZ].contains(&(second as u32).into()) => Self::Looks,
+            SYS_ioctl if [FIOCLEX, FIONCLEX].contains(&(second as u32).into()) => Self::Alters,
             SYS_fcntl if matches!(second, F_GETFD | F_GETFL) => Self::Looks,
             SYS_fcntl if matches!(second, F_SETFD | F_SETFL) => Self::Alters,
             SYS_prlimit64 if second as u32 != RLIMIT_NOFILE => Self::Alters,
