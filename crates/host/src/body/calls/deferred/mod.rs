@@ -28,8 +28,6 @@ use crate::session::Meter;
 
 /// A queue goes after this time even if the process only computes.
 const LONGEST_DELAY_NS: u64 = 100_000_000;
-/// From so much earlier on, it goes as soon as it leaves no descriptor open, whose `close` would take a trip.
-const CLOSING_NS: u64 = 10_000_000;
 /// With so many queues on their way, calls wait for home again.
 const MOST_UNCONFIRMED: usize = 16;
 
@@ -158,10 +156,11 @@ impl Body {
 
     /// To be called at each turn.
     pub fn send_deferred_if_due(&mut self) {
-        self.send_lasting_open();
-        let lead_ns = if self.has_unseen_open() { 0 } else { CLOSING_NS };
-        let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns() + lead_ns);
-        if is_due || self.may_map_stale_copy() {
+        if self.is_open_in_rush() {
+            self.send_lasting_open();
+        }
+        let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns());
+        if is_due && !self.is_open_in_rush() || self.may_map_stale_copy() {
             self.send_deferred();
         }
         if self.deferring.unwatched().next().is_some() {

@@ -7,11 +7,13 @@
 //! 100. So a descriptor that outlasts `SHORT_NS` goes home at once, and ends the rush (journal/cause-opens-seen-from-outside.md).
 
 use roam_os::clock::monotonic_ns;
+use roam_os::procfs::Stat;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_stub::layout::CLOCKS_CLOSED;
 
 use crate::body::Body;
+use crate::body::thread::Thread;
 use crate::session::Meter;
 
 /// An open is short if the process uses no more CPU time than this before its `close`. Mapping a library takes about a quarter.
@@ -26,6 +28,8 @@ pub struct Rush {
     opened_cpu_ns: u64,
     /// When the task wakes next, to look at that descriptor.
     look_ns: u64,
+    /// Whether it has looked at this one before.
+    has_looked: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +71,7 @@ impl Body {
     pub(super) fn begin_unseen(&mut self, descriptor: i32) {
         let (cpu_ns, rush) = (self.meter(|meter| meter.cpu_ns()), &mut self.deferring.rush);
         rush.is_under_way &= cpu_ns < std::mem::replace(&mut rush.opened_cpu_ns, cpu_ns) + LONGEST_PAUSE_NS;
+        rush.has_looked = false;
         let is_rush = rush.is_under_way;
         self.deferring.unseen = Some(Unseen { descriptor, queues_left: None, closes_clocks: false });
         self.close_clocks(!is_rush);
@@ -82,18 +87,30 @@ impl Body {
         self.deferring.rush.is_under_way = self.deferring.rush.is_under_way || self.is_open_short();
     }
 
-    /// To be called at each turn.
+    pub(super) fn is_open_in_rush(&self) -> bool {
+        self.deferring.unseen.is_some_and(|unseen| !unseen.closes_clocks)
+    }
+
+    /// To be called at each turn while that holds. A wait for a core does not count, or siblings that share one would keep taking trips.
     pub(super) fn send_lasting_open(&mut self) {
-        let now_ns = monotonic_ns();
-        if self.deferring.unseen.is_none_or(|unseen| unseen.closes_clocks) || now_ns < self.deferring.rush.look_ns {
+        let (now_ns, rush) = (monotonic_ns(), &mut self.deferring.rush);
+        if now_ns < rush.look_ns {
             return;
         }
-        self.deferring.rush.look_ns = now_ns + SHORT_NS;
-        if !self.is_open_short() || self.session.alarms.set(self.deferring.rush.look_ns, &self.handle.wakeup).is_err() {
+        rush.look_ns = now_ns + SHORT_NS;
+        let lasts = std::mem::replace(&mut rush.has_looked, true) && (!self.is_open_short() || self.is_asleep());
+        if lasts || self.session.alarms.set(now_ns + SHORT_NS, &self.handle.wakeup).is_err() {
             self.deferring.rush.is_under_way = false;
             self.close_clocks(true);
             self.send_deferred();
         }
+    }
+
+    fn is_asleep(&self) -> bool {
+        let is_runnable =
+            |thread: &Thread| thread.tracee().live_tid().and_then(Stat::of_thread).is_ok_and(|it| it.state == 'R');
+        let mut free = self.threads.values().filter(|thread| !thread.is_held() && !thread.is_parked());
+        !free.any(|thread| thread.waits_for_runner() || is_runnable(thread))
     }
 
     fn is_open_short(&self) -> bool {
