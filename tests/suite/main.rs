@@ -21,6 +21,7 @@ mod membership;
 mod mixed_cpus;
 mod moves;
 mod placement;
+mod portals;
 mod precopy;
 mod random_calls;
 mod real_programs;

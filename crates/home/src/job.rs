@@ -11,10 +11,10 @@ use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
 use roam_os::confine::Relays;
 use roam_os::locked::Locked;
-use roam_os::task::Task;
 use roam_os::tracer::Tracer;
 use roam_protocol::image::FileId;
-use roam_protocol::listing::{Event, EventKind, JobRow, quoted};
+use roam_protocol::job_file::Invocation;
+use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::local::{FromKeeper, KeeperSpec, NoRoom, Reservation, Wish};
 use roam_protocol::relay::Relay;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
@@ -32,7 +32,7 @@ use crate::link::{self, Host, Links, Stamper};
 use crate::losses::Losses;
 use crate::record::{Accounts, Broadcast, Processes, Record};
 use crate::recovery::Store;
-use crate::report::{Reports, unix_seconds};
+use crate::report::{Reports, invocation, unix_seconds};
 use crate::trace::servers::Servers;
 use crate::tracers::Tracers;
 use crate::turns::Turns;
@@ -218,12 +218,9 @@ impl Job {
 
     /// With what it takes to run the process again. To be called while it is still listed on its host.
     pub fn announce_loss(&self, record: &Record, pid: Pid, reason: String) {
-        let directory = Task::of(pid.0).and_then(|task| task.read_link("cwd")).ok();
-        let loss = Event {
-            command: record.arguments().and_then(|all| Some(all.exact()?.map(quoted).collect::<Vec<_>>().join(" "))),
-            directory: directory.and_then(|path| path.into_os_string().into_string().ok()),
-            ..self.event(EventKind::Lost, pid, Some(self.node_of(record)), None, reason)
-        };
+        let Invocation { command, directory } = invocation(record, pid);
+        let loss =
+            Event { command, directory, ..self.event(EventKind::Lost, pid, Some(self.node_of(record)), None, reason) };
         self.reports.file.add_loss(&loss);
         self.daemon.send(FromKeeper::Event(loss));
     }

@@ -66,6 +66,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 /// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
     roam_os::inherit::ignore_exit_signals();
+    roam_os::canary::fit_to(spec.free_bytes);
     let runtime = new_runtime()?;
     let outcome = tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender, receiver } = keeper_line(&spec);

@@ -14,10 +14,16 @@ use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::check;
 
-/// Each mark takes a page of memory, so this is 64 MB.
-const MOST_MARKS: u64 = 16 << 10;
+/// Each mark takes a page of memory. Julia's system image alone needs 160 MB of them.
+const ROOM_BYTES: (u64, u64) = (64 << 20, 1 << 30);
 
+static MOST_MARKS: AtomicU64 = AtomicU64::new(ROOM_BYTES.0 / PAGE);
 static MARKS: AtomicU64 = AtomicU64::new(0);
+
+/// This process's marks may take an eighth of that, within bounds.
+pub fn fit_to(free_bytes: u64) {
+    MOST_MARKS.store((free_bytes / 8).clamp(ROOM_BYTES.0, ROOM_BYTES.1) / PAGE, Relaxed);
+}
 
 type Mark = [u8; 16];
 type Transfer = unsafe extern "C" fn(i32, *const libc::iovec, u64, *const libc::iovec, u64, u64) -> isize;
@@ -38,7 +44,7 @@ impl Canary {
         // SAFETY: the kernel chooses an address that is free.
         let start = unsafe { mmap(std::ptr::null_mut(), len as usize, protection, flags, file, offsets.start) }?;
         let (canary, marks) = (Self { address: start as usize, offsets, mark }, len.div_ceil(PAGE));
-        if MARKS.fetch_add(marks, Relaxed) + marks > MOST_MARKS {
+        if MARKS.fetch_add(marks, Relaxed) + marks > MOST_MARKS.load(Relaxed) {
             return Err(io::Error::other("its job has more writable private mappings than home can follow"));
         }
         canary.marked().try_for_each(|offset| canary.transfer(libc::process_vm_writev, offset, &mut mark))?;

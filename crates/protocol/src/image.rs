@@ -173,6 +173,8 @@ pub struct Limits {
     pub largest_bytes: u64,
     pub map_count: u64,
     pub has_guard_regions: bool,
+    /// It has asked for the AMX registers, so home may refuse it a small signal stack.
+    pub wants_tiles: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

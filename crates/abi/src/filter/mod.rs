@@ -138,7 +138,8 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 asks_own_usage(nr, ALLOW, if nr == __NR_getrusage { TRACE } else { by_row })
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
-            _ if nr == __NR_rt_tgsigqueueinfo => TRACE,
+            _ if nr == __NR_rt_tgsigqueueinfo || nr == __NR_io_uring_setup => TRACE,
+            _ if nr == __NR_arch_prctl => Decision::when(is!(0: table::ARCH_REQ_XCOMP_PERM), TRACE, by_row),
             _ if is_truncation(nr.into()) || nr == __NR_copy_file_range || nr == __NR_sendfile => TRACE,
             _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
             _ if nr == __NR_clone => {

@@ -153,7 +153,8 @@ fn home_stops_only_what_the_keeper_must_see() {
                 flags & libc::MSG_DONTWAIT == 0 && !(is_for_one && call.args[4] == 0)
             }
             Some(io_uring_enter) => call.args[2] as u32 != 0,
-            Some(io_pgetevents | copy_file_range | sendfile) => true,
+            Some(io_pgetevents | io_uring_setup | copy_file_range | sendfile) => true,
+            Some(arch_prctl) if call.args[0] as u32 == table::ARCH_REQ_XCOMP_PERM => true,
             Some(ioctl) if call.args[1] as u32 == libc::TCSBRK as u32 => call.args[2] != 0,
             Some(getppid) => call.ip == HALT,
             Some(getrusage) => !matches!(call.args[0] as i32, 0 | 1),

@@ -94,7 +94,7 @@ calls! {
     209 io_submit => NO_CONTEXT,
     210 io_cancel => NO_CONTEXT,
     333 io_pgetevents => NO_CONTEXT,
-    425 io_uring_setup => pin("lets the kernel read and write the process's memory at any time"),
+    425 io_uring_setup => home("makes a ring that keeps the process at home once it is used for more than epoll_ctl"),
     426 io_uring_enter => NO_CONTEXT,
-    427 io_uring_register => NO_CONTEXT,
+    427 io_uring_register => pin("lets the kernel read and write the process's memory at any time"),
 }

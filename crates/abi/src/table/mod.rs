@@ -29,6 +29,7 @@ mod words;
 
 use std::sync::LazyLock;
 
+pub use self::prctl::ARCH_REQ_XCOMP_PERM;
 use crate::rule::Rule;
 pub use crate::shape::Arg;
 

@@ -13,6 +13,7 @@ use super::stops::masks::Masks;
 use super::stops::recipients::Passing;
 use crate::memory::family::Member;
 use crate::memory::sharing::Sharing;
+use crate::trace::portals::Portals;
 use crate::trace::views::Views;
 
 /// What the Linux process at home is. `attach` makes it a deputy, and `detach` or an exec makes it native.
@@ -39,6 +40,9 @@ pub struct Program {
     pub family: Member,
     pub sharing: Sharing,
     pub views: Views,
+    pub portals: Portals,
+    /// It has asked for the AMX registers. A body never gets them, and comes home when it faults for their lack.
+    pub wants_tiles: bool,
     pub faulting: Option<Faulting>,
     pub masks: Masks,
     pub passing: Vec<Passing>,
@@ -94,6 +98,13 @@ impl Role {
 impl Program {
     /// What a child of the process starts with.
     pub fn fork(&mut self) -> Self {
-        Self { family: self.family.fork(), views: self.views.clone(), faulting: self.faulting, ..Self::default() }
+        Self {
+            family: self.family.fork(),
+            views: self.views.clone(),
+            portals: self.portals.clone(),
+            wants_tiles: self.wants_tiles,
+            faulting: self.faulting,
+            ..Self::default()
+        }
     }
 }

@@ -25,6 +25,7 @@ use self::file::JobFile;
 use self::hunger::Hunger;
 use self::progress::Tracker;
 use self::roll::Roll;
+pub use self::roll::invocation;
 use self::summary::Summary;
 pub use self::terminal::Terminal;
 pub use self::timeline::{JobTimeline, unix_seconds};

@@ -10,6 +10,7 @@ pub mod interrupted;
 pub mod kept_file;
 pub mod leaving;
 pub mod obstacles;
+pub mod portals;
 pub mod privileges;
 pub mod rings;
 pub mod servers;

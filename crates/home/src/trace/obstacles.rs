@@ -12,6 +12,7 @@ use roam_protocol::local::KeeperSpec;
 use roam_stub::layout::ZONE;
 
 use super::containers;
+use super::portals::RING;
 use super::views::ProcFile;
 
 const NAMESPACES: [(&str, &str); 4] =
@@ -32,15 +33,15 @@ static STREAK: AtomicU64 = AtomicU64::new(0);
 
 /// Spares a move that would be refused. The move itself looks again, and one that is held loses nothing by the attempt.
 pub fn foresee(pid: Pid, is_held: bool, job: &KeeperSpec) -> anyhow::Result<()> {
-    if is_held && STREAK.load(Relaxed) >= CONVINCING_STREAK { Ok(()) } else { at_a_glance(pid, job) }
+    if is_held && STREAK.load(Relaxed) >= CONVINCING_STREAK { Ok(()) } else { at_a_glance(pid, job).map(drop) }
 }
 
-/// What can be seen without stopping the process.
-pub fn at_a_glance(pid: Pid, job: &KeeperSpec) -> anyhow::Result<()> {
-    look(pid, job).inspect(|()| _ = STREAK.fetch_add(1, Relaxed)).inspect_err(|_| STREAK.store(0, Relaxed))
+/// What can be seen without stopping the process. Returns its [portals](super::portals), which take a closer look.
+pub fn at_a_glance(pid: Pid, job: &KeeperSpec) -> anyhow::Result<Vec<i32>> {
+    look(pid, job).inspect(|_| _ = STREAK.fetch_add(1, Relaxed)).inspect_err(|_| STREAK.store(0, Relaxed))
 }
 
-fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
+fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<Vec<i32>> {
     let task = Task::of(pid)?;
     ensure!(Index::open(pid)?.at(ZONE.start).is_none_or(|region| region.range.start == ZONE.start), ZONE_TAKEN);
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
@@ -55,19 +56,27 @@ fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
         "it has a timer on a CPU clock"
     );
-    task.descriptors()?.try_for_each(|number| descriptor(Pid(pid), &task, number))
+    let portal = |number| is_portal(Pid(pid), &task, number).map(|is_one| is_one.then_some(number)).transpose();
+    task.descriptors()?.filter_map(portal).collect()
 }
 
 pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
 
-/// `task` is one of the process's threads.
+/// For one that it may not have had at its departure. `task` is one of the process's threads.
 pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {
+    ensure!(!is_portal(pid, task, number)?, "it is reading /proc/{pid}/mem");
+    Ok(())
+}
+
+/// Fails for one that is an obstacle even while it is not used.
+fn is_portal(pid: Pid, task: &Task, number: i32) -> anyhow::Result<bool> {
     let target = task.read_link(&format!("fd/{number}")).unwrap_or_default();
     if ProcFile::at(target.clone()).is_some_and(|file| file.pid == pid && file.view.is_none()) {
-        bail!("it is reading {}", target.display());
+        ensure!(target.ends_with("mem"), "it is reading {}", target.display());
+        return Ok(true);
     }
     let kind = target.to_str().and_then(|target| target.strip_prefix("anon_inode:"));
-    if let Some(kind @ ("[io_uring]" | "[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
+    if let Some(kind @ ("[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
         bail!("it has a descriptor for {}", kind.trim_matches(['[', ']']));
     } else if kind == Some("[eventpoll]") {
         let info = procfs::read(task.tid(), &format!("fdinfo/{number}"))?;
@@ -76,12 +85,13 @@ pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {
         let is_exclusive = info.lines().filter_map(events).any(|events| events & libc::EPOLLEXCLUSIVE as u32 != 0);
         ensure!(!is_exclusive, "it is an exclusive waiter, whose events would wake another during a move");
     }
-    Ok(())
+    Ok(target.as_os_str() == RING)
 }
 
 pub fn mapping(region: &Region) -> anyhow::Result<()> {
     match MAPPING_FLAGS.iter().find(|(flag, _)| region.has_flag(flag)) {
-        Some((_, reason)) => bail!(*reason),
-        None => Ok(()),
+        // Older kernels map a ring as they do a device.
+        Some((_, reason)) if region.name != RING || region.has_flag("sl") => bail!(*reason),
+        _ => Ok(()),
     }
 }

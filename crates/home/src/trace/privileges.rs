@@ -7,7 +7,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::ensure;
-use roam_os::procfs::Fields;
+use roam_os::procfs::{Fields, Stat};
 use roam_protocol::Pid;
 
 const ROOT: u32 = 0;
@@ -42,11 +42,25 @@ fn check_status(tid: i32, status: &Fields, uid: u32) -> anyhow::Result<()> {
 
 /// For a process all of whose known threads are parked.
 pub fn check_all(tids: &[Pid], uid: u32) -> anyhow::Result<()> {
-    tids.iter().try_for_each(|tid| {
+    let mut threads = 0;
+    for tid in tids {
         let status = Fields::of(tid.0, "status")?;
-        ensure!(status.number("Threads", 10) <= tids.len() as u64, "it has a thread that cannot be traced");
-        check_status(tid.0, &status, uid)
-    })
+        threads = threads.max(status.number("Threads", 10));
+        check_status(tid.0, &status, uid)?;
+    }
+    if threads > tids.len() as u64 { check_untraced(tids, threads, uid) } else { Ok(()) }
+}
+
+/// Those that work for an io_uring run none of the program's code, but have rights of their own.
+fn check_untraced(traced: &[Pid], threads: u64, uid: u32) -> anyhow::Result<()> {
+    const FLAGS: usize = 9;
+    const PF_IO_WORKER: u64 = 0x10;
+    let entries = fs::read_dir(format!("/proc/{}/task", traced[0]))?.flatten();
+    let all = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let workers =
+        Vec::from_iter(all.filter(|tid| Stat::of_thread(*tid).is_ok_and(|it| it.field(FLAGS) & PF_IO_WORKER != 0)));
+    ensure!(threads <= (traced.len() + workers.len()) as u64, "it has a thread that cannot be traced");
+    workers.into_iter().try_for_each(|tid| check(Pid(tid), uid))
 }
 
 /// Whether the call can turn a thread that passes [`check`] into one that does not.

@@ -91,6 +91,9 @@ impl Body {
         if ForeignFrame::of(&tracee).is_some_and(|frame| !vectors::fit(&frame.area)) {
             return self.refuse_here(tid, libc::SYS_rt_sigreturn as u64, "restores registers that its host lacks");
         }
+        if self.allocations.limits.is_some_and(|limits| limits.wants_tiles) && vectors::has_frame_with_tiles(&tracee) {
+            return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "restores the AMX registers");
+        }
         let resumes_at = tracee.read_words(tracee.registers()?.rsp.wrapping_add(frame::RSP - frame::CONTEXT)).ok();
         if resumes_at.is_some_and(|[_, rip]| vdso::is_inside_jump(rip, self.vdso.code, &self.vdso.entries)) {
             return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "returns into a reading of home's clock");

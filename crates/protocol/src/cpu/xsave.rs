@@ -7,6 +7,8 @@ pub const LEAST_BYTES: usize = 576;
 /// Where the header says which kinds hold anything.
 const IN_USE: usize = 512;
 const PROTECTION_KEYS: u64 = 1 << 9;
+/// The data of AMX. A program has to ask for it, and its signal frames have it only once it has been used.
+pub const TILES: u64 = 1 << 18;
 
 /// What a desktop may have: AVX, MPX, AVX-512 and protection keys. With sizes and offsets in the largest layout.
 pub(super) const USUAL_COMPONENTS: [(u32, u32, u32); 7] =
@@ -24,6 +26,10 @@ pub fn convert(area: &[u8], components: u64, bytes: usize) -> Vec<u8> {
     converted.resize(bytes.max(LEAST_BYTES), 0);
     converted[IN_USE..][..8].copy_from_slice(&(in_use(area) & components).to_le_bytes());
     converted
+}
+
+pub fn has_tiles(area: &[u8]) -> bool {
+    in_use(area) & TILES != 0
 }
 
 fn in_use(area: &[u8]) -> u64 {

@@ -18,7 +18,10 @@ use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::image::{Backing, CpuTimers, Image, Limits, Mapping, ProcessState, ThreadImage, Trait, Vdso, Wait};
+use roam_protocol::cpu::xsave;
+use roam_protocol::image::{
+    Backing, CpuTimers, Image, Limits, Mapping, ProcessState, Rights, ThreadImage, Trait, Vdso, Wait,
+};
 use roam_protocol::ranges::{self, Ranges};
 use roam_protocol::usage::Usage;
 use roam_stub::layout::{MAX_THREADS, SCRATCH, SCRIPT, ZONE};
@@ -38,6 +41,7 @@ use crate::process::stops::accounting;
 use crate::process::thread::State;
 use crate::trace::interrupted::{Interrupted, SavedCall};
 use crate::trace::obstacles;
+use crate::trace::portals;
 use crate::trace::privileges;
 use crate::trace::transfer::Transfer;
 
@@ -85,7 +89,7 @@ impl Process {
     /// Gives the process the stub and captures it. `detach` undoes this.
     pub async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
         ensure!(!self.threads.has_vfork_child(self.pid), "it is in the middle of a vfork");
-        obstacles::at_a_glance(self.pid, &self.job.spec)?;
+        let portals = obstacles::at_a_glance(self.pid, &self.job.spec)?;
         privileges::check_all(&self.threads.tids(), self.job.spec.uid)?;
         ensure!(self.received_bytes()? <= MOST_RECEIVED_BYTES, "it is in the middle of a long read");
         self.program.views.take_over(self.pid)?;
@@ -130,6 +134,7 @@ impl Process {
         {
             deputy.arguments.end = stack.range.end;
         }
+        self.program.portals.survey(self.pid, portals, &regions)?;
         let mut mappings = stand_in;
         for parts in regions
             .chunk_by(|one, next| !one.shared && !next.shared && one.inode == next.inode && one.name == next.name)
@@ -161,6 +166,7 @@ impl Process {
         };
         ensure!(guard_regions::can_travel(&image), "it has guard regions in a mapped file or in locked memory");
         self.complete_signal_stacks(&mut image.threads).await?;
+        ensure!(!image.threads.iter().any(|thread| xsave::has_tiles(&thread.vector_state)), USES_TILES);
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
         let whole = self.job.store.get().map(|_| (pages.ranges.clone(), pages.blank.clone()));
         if let Some(precopy) = &self.transit().precopy {
@@ -390,7 +396,8 @@ impl Process {
             .filter(|mapping| mapping.backing != Backing::Anonymous)
             .map(|mapping| mapping.range.clone());
         memory::unmap_all_but(script, files.clone().chain([deputy.vdso.clone(), deputy.arguments.clone()]));
-        for range in files.filter(|range| !overlaps(range, &deputy.vdso)) {
+        // No fault would bring back the pages of a ring.
+        for range in files.filter(|range| !overlaps(range, &deputy.vdso) && !self.program.portals.is_ring_at(range)) {
             script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, libc::MADV_DONTNEED as u64]);
         }
         image.mappings.iter().for_each(|mapping| memory::take_back_advice(script, mapping));
@@ -438,6 +445,10 @@ impl Process {
     /// The regions are neighbours with the same thing behind them, as the parts of a library are.
     async fn describe(&mut self, regions: &[Region]) -> anyhow::Result<Vec<Mapping>> {
         regions.iter().try_for_each(obstacles::mapping)?;
+        if regions[0].shared && regions[0].name == portals::RING {
+            let rights = Rights { protection: regions[0].protection, may_write: regions[0].has_flag("mw") };
+            return Ok(vec![memory::describe(&regions[0], Backing::Shared(rights))]);
+        }
         // A System V segment's inode is its ID, which may be 0.
         let is_anonymous = regions[0].inode == 0 && !regions[0].shared;
         let parts = regions.iter().map(|region| region.range.clone()).collect();
@@ -480,6 +491,7 @@ impl Process {
     }
 }
 
+pub const USES_TILES: &str = "it uses the AMX registers";
 const NO_VDSO: &str = "it has no usable vDSO";
 
 /// A `syscall` instruction in a process that has no stub.
@@ -507,11 +519,19 @@ fn read_vdso(thread: &Tracee, regions: &[Region]) -> anyhow::Result<(u64, Vec<u8
     Ok((start, thread.read(start, len.min(16 * PAGE) as usize)?))
 }
 
-pub fn limits(thread: &Tracee) -> io::Result<Limits> {
+pub fn limits(thread: &Tracee, wants_tiles: bool) -> io::Result<Limits> {
     let resources = [libc::RLIMIT_STACK, libc::RLIMIT_DATA, libc::RLIMIT_AS];
     let [stack, data, address_space] = procfs::limits(thread.live_tid()?, resources)?.map(|limit| limit.soft);
     let Policy { largest_bytes, map_count, .. } = Policy::read();
-    Ok(Limits { stack, data, address_space, largest_bytes, map_count, has_guard_regions: maps::has_guard_regions() })
+    Ok(Limits {
+        stack,
+        data,
+        address_space,
+        largest_bytes,
+        map_count,
+        wants_tiles,
+        has_guard_regions: maps::has_guard_regions(),
+    })
 }
 
 async fn start_serving(thread: &Tracee, slot: &Slot, script: Script) -> io::Result<()> {

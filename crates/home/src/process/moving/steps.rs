@@ -201,7 +201,8 @@ impl Process {
     pub async fn build(&mut self, is_round: bool) -> NextEvent {
         let (image, next) = (self.image()?, self.record.next());
         if let Some(next) = &next {
-            let (limits, source) = (deputy::limits(&self.any_thread()?)?, self.job.node_of(&self.record));
+            let (limits, source) =
+                (deputy::limits(&self.any_thread()?, self.program.wants_tiles)?, self.job.node_of(&self.record));
             let (transit, is_only_image) = (self.transit(), !is_round && image.revision.is_none());
             let pages = match transit.pages.take_if(|pages| is_only_image && ranges::bytes(&pages.ranges) <= FEW_BYTES)
             {

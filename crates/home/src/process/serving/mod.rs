@@ -51,6 +51,7 @@ impl Process {
             Request::Packet(packet) if spare::shows_any(packet) => self.dismiss_all_spares().await,
             _ => {}
         }
+        let call = self.consider_portals(call);
         let call = self.consider_access(call).await;
         let Some(call) = self.yield_to_ctrl_c(call)? else { return Ok(()) };
         let call = self.consider_shared_read(call);
@@ -106,6 +107,16 @@ impl Process {
             }
         }
         Ok(())
+    }
+
+    fn consider_portals(&mut self, call: Call) -> Call {
+        let Some(request) = self.program.portals.divert(&call.request) else { return call };
+        if let (Request::Access(..) | Request::Clone { .. }, Ok(slot)) = (&call.request, self.threads.slot(call.tid)) {
+            // The thread has gone on to other things.
+            slot.saved_call = None;
+            slot.stop_awaiting_repeat();
+        }
+        Call { request, ..call }
     }
 
     /// Does what needs the deputy thread parked.
@@ -300,7 +311,7 @@ impl Process {
 
     pub fn handle_limits(&mut self) -> anyhow::Result<()> {
         self.close_duplicates(Affected::All);
-        let limits = deputy::limits(&self.any_thread()?)?;
+        let limits = deputy::limits(&self.any_thread()?, self.program.wants_tiles)?;
         self.recovery.note_limits(limits);
         self.order(Order::Limits(limits));
         self.review_deferral();

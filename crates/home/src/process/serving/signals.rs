@@ -23,6 +23,7 @@ use crate::calls::slot::Progress;
 use crate::process::Process;
 use crate::process::life::deaths::FatalSignal;
 use crate::process::moving::Recall;
+use crate::process::moving::deputy::USES_TILES;
 use crate::process::thread::State;
 use crate::record::Mail;
 use crate::trace::disposition::Action;
@@ -140,6 +141,9 @@ impl Process {
             let reason = format!("it uses an instruction that {} does not have", body.node());
             self.pin(reason.clone());
             self.recall = Some(Recall { reason, native_call: None });
+        } else if signal == libc::SIGILL && self.program.wants_tiles {
+            self.pin(USES_TILES.to_owned());
+            self.recall = Some(Recall { reason: USES_TILES.to_owned(), native_call: None });
         } else if handled & signal_bit(signal) != 0 {
             raise(&tracee, group, info, Script::default()).await?;
             let signals = self.deliver_pending(tid, Vec::new()).await?;

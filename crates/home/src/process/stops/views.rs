@@ -153,6 +153,7 @@ impl Process {
         match nr as i64 {
             _ if result < 0 => {}
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => self.note_descriptor(tid, result as i32).await,
+            libc::SYS_io_uring_setup => self.program.portals.note_ring(tid, result as i32),
             libc::SYS_pidfd_getfd => self.note_received(tid, vec![result as i32]).await?,
             libc::SYS_recvmsg | libc::SYS_recvmmsg => {
                 let descriptors = control::received_descriptors(&self.thread(tid)?.tracee, nr, &args, result as u64);

@@ -17,6 +17,7 @@ use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::{State, Thread};
 use crate::trace::details;
 use crate::trace::interrupted::{Entry, WiderMask};
+use crate::trace::portals;
 use crate::trace::substitution::Substitution;
 
 /// A call goes through every row that it matches, from the top, until one has dealt with its thread.
@@ -35,6 +36,8 @@ const WATCHED: &[(Calls, Purpose, Exit)] = {
         // Whatever a process does that may yet leave.
         (Unpinned(&[SYS_mmap]),                              Map,                Exit::IfOwed),
         (Unpinned(&[SYS_mremap, SYS_mprotect, SYS_brk]),     Grow,               Exit::No),
+        (Unpinned(&[SYS_io_uring_setup, SYS_io_uring_enter]), FollowRing,        Exit::IfOwed),
+        (Unpinned(&[SYS_arch_prctl]),                        NoteTiles,          Exit::No),
         (Unpinned(&[SYS_prctl]),                             NoteSubreaper,      Exit::No),
         (Unpinned(&[SYS_getrusage, SYS_times, SYS_clock_gettime, SYS_wait4, SYS_waitid]),
                                                              CorrectUsage,       Exit::IfOwed),
@@ -97,6 +100,8 @@ enum Purpose {
     Pin,
     Map,
     Grow,
+    FollowRing,
+    NoteTiles,
     NoteSubreaper,
     CorrectUsage,
     /// Of new limits or a file's new length, once the call is done.
@@ -186,6 +191,8 @@ impl Process {
             }
             Purpose::Map => self.before_allocation(tid, *call)?,
             Purpose::Grow => self.before_growth(tid, nr, &args)?,
+            Purpose::FollowRing => self.follow_ring(tid, nr, &args)?,
+            Purpose::NoteTiles => self.program.wants_tiles |= args[0] as u32 == table::ARCH_REQ_XCOMP_PERM,
             Purpose::NoteSubreaper => self.note_subreaper(&args),
             Purpose::CorrectUsage => {
                 let asks = accounting::asks_usage(nr, &args) || self.filters.shows_waits && accounting::is_wait(nr);
@@ -237,6 +244,22 @@ impl Process {
         self.stop_precopy();
         self.stand_in_for_strict_mode(tid, *call)?;
         Ok(nr == libc::SYS_ptrace as u64 && self.answer_ptrace(tid, *call).await?)
+    }
+
+    fn follow_ring(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
+        let may_leave = if self.pinned().is_some() {
+            return Ok(());
+        } else if nr == libc::SYS_io_uring_setup as u64 {
+            let thread = self.thread(tid)?;
+            thread.at_exit.add(AtExit::Stop);
+            thread.tracee.read_words(args[1]).is_ok_and(|[_, flags]| portals::is_plain_ring(flags))
+        } else {
+            self.program.portals.note_submission(tid, args)
+        };
+        if !may_leave {
+            self.pin(portals::BUSY_RING.to_owned());
+        }
+        Ok(())
     }
 
     fn before_signal_wait(&mut self, tid: Pid, args: &[u64; 6]) -> std::io::Result<()> {

@@ -176,6 +176,10 @@ impl Body {
         let leader = self.tracee(self.pid)?;
         self.vdso = image.vdso.clone();
         self.map_stand_ins(&mut script, &image.mappings).await?;
+        if limits.wants_tiles {
+            // This shows the runner each `sigaltstack`.
+            script.wear(&roam_abi::filter::watch(&[], roam_stub::layout::CODE));
+        }
         let mut state = image.state.clone();
         self.arguments_end = process::ArgumentsEnd::take_from(&mut state);
         self.cpu_timers = Timers::new(std::mem::take(&mut state.cpu_timers));

@@ -212,7 +212,9 @@ impl Body {
             libc::SYS_madvise => is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK),
             libc::SYS_sigaltstack => {
                 let is_awkward = |[at]: [u64; 1]| self.is_shared(at) || self.is_covered(at);
-                is_given_shared || tracee.read_words(args[0]).is_ok_and(is_awkward)
+                is_given_shared
+                    || tracee.read_words(args[0]).is_ok_and(is_awkward)
+                    || self.is_small_for_tiles(tid, args[0])
             }
             _ => is_given_shared,
         })
@@ -224,7 +226,16 @@ impl Body {
         if registers.rax == FUTEX && self.forward_futex(tid, registers.args())? {
             return Ok(());
         }
-        self.refuse(tid, registers.rax, AWKWARD)
+        let is_small = registers.rax == libc::SYS_sigaltstack as u64 && self.is_small_for_tiles(tid, registers.rdi);
+        self.refuse(tid, registers.rax, if is_small { "may leave no room for the AMX registers" } else { AWKWARD })
+    }
+
+    /// Whether only home's kernel can say if the process may have the signal stack that is described at this address.
+    fn is_small_for_tiles(&self, tid: Pid, address: u64) -> bool {
+        const AMPLE_BYTES: u64 = 16 << 10;
+        let is_small = |[_, flags, bytes]: [u64; 3]| flags as i32 & libc::SS_DISABLE == 0 && bytes < AMPLE_BYTES;
+        self.allocations.limits.is_some_and(|limits| limits.wants_tiles)
+            && self.threads.get(&tid).is_some_and(|thread| thread.tracee().read_words(address).is_ok_and(is_small))
     }
 }
 

@@ -1,0 +1,194 @@
+//! *Portals*: descriptors through which the kernel reaches a process's own memory. They are its io_urings and its /proc/PID/mem.
+//!
+//! In a deputy they lead to the wrong memory. But one that nobody uses does nothing, so a process may leave while its portals
+//! are idle, and comes home before it uses one or gives it to another.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use roam_abi::shape::Arg;
+use roam_abi::table;
+use roam_image::memory::overlaps;
+use roam_os::maps::Region;
+use roam_os::procfs::{self, Fields};
+use roam_os::task::Task;
+use roam_protocol::Pid;
+use roam_protocol::access::Access;
+use roam_protocol::link::Request;
+use roam_protocol::ranges::Ranges;
+
+use super::views::ProcFile;
+
+/// As /proc names it.
+pub const RING: &str = "anon_inode:[io_uring]";
+pub const BUSY_RING: &str = "it uses an io_uring, through which the kernel may read and write its memory at any time";
+/// Those of `io_uring_setup` with which a ring is in the kernel's memory and has a descriptor and workers of its own: SQPOLL, SQ_AFF,
+/// CQSIZE, CLAMP; SUBMIT_ALL, COOP_TASKRUN, TASKRUN_FLAG; SINGLE_ISSUER, DEFER_TASKRUN; and NO_SQARRAY.
+const PLAIN_FLAGS: u64 = 0b1111 << 1 | 0b111 << 7 | 0b11 << 12 | 1 << 16;
+const MOST_RINGS: usize = 64;
+const MOST_DESCENDANTS: usize = 16;
+
+/// A fork starts with a clone.
+#[derive(Clone, Default)]
+pub struct Portals {
+    /// Shared by all that may have inherited its descriptors, or it theirs.
+    kin: Arc<()>,
+    /// The rings that it has made, by inode, each with how many of its requests are known to complete exactly once.
+    rings: BTreeMap<u64, u32>,
+    /// As of its last departure: their descriptors, and where the rings are mapped.
+    descriptors: Vec<i32>,
+    queues: Ranges,
+}
+
+/// Given the second word of an `io_uring_params`.
+pub fn is_plain_ring(word: u64) -> bool {
+    word & u64::from(u32::MAX) & !PLAIN_FLAGS == 0
+}
+
+/// `None` if it has ended, or the kernel does not tell.
+fn children(Pid(pid): Pid) -> Option<Vec<Pid>> {
+    let mut all = Vec::new();
+    for thread in std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten() {
+        let list = procfs::read(pid, &format!("task/{}/children", thread.file_name().display())).ok()?;
+        all.extend(list.split_whitespace().filter_map(|word| word.parse().ok()).map(Pid));
+    }
+    Some(all)
+}
+
+/// A ring as its fdinfo shows it.
+struct Ring {
+    inode: u64,
+    /// How many requests have been queued, taken by the kernel, and completed.
+    queued: u32,
+    taken: u32,
+    completed: u32,
+    /// How many of those that wait to be taken are an `epoll_ctl`.
+    waiting_for_epoll: u32,
+}
+
+impl Ring {
+    fn behind(tid: Pid, descriptor: i32) -> Option<Self> {
+        let text = procfs::read(tid.0, &format!("fdinfo/{descriptor}")).ok()?;
+        let fields = Fields::from_text(text.as_bytes());
+        let count = |key| fields.all(key).next()?.parse().ok();
+        Some(Self {
+            inode: fields.number("ino", 10),
+            queued: count("SqTail")?,
+            taken: count("SqHead")?,
+            completed: count("CqTail")?,
+            waiting_for_epoll: text.matches(" opcode:EPOLL,").count() as u32,
+        })
+    }
+}
+
+impl Portals {
+    /// The thread has just made this ring. One that cannot be looked at never passes for idle.
+    pub fn note_ring(&mut self, tid: Pid, descriptor: i32) {
+        let ring = Ring::behind(tid, descriptor).filter(|_| self.rings.len() < MOST_RINGS);
+        self.rings.insert(ring.map_or(0, |ring| ring.inode), 0);
+    }
+
+    /// For a thread that is entering `io_uring_enter`. Returns false unless it submits nothing but `epoll_ctl`, as libuv does.
+    /// Each of those completes exactly once, which is not so of other requests.
+    pub fn note_submission(&mut self, tid: Pid, &[descriptor, count, ..]: &[u64; 6]) -> bool {
+        let Some(ring) = Ring::behind(tid, descriptor as i32) else { return false };
+        let waiting = ring.queued.wrapping_sub(ring.taken);
+        let known =
+            self.rings.get_mut(&ring.inode).filter(|it| **it == ring.taken && waiting == ring.waiting_for_epoll);
+        known.map(|known| *known = known.wrapping_add(waiting.min(count as u32))).is_some()
+    }
+
+    /// For a parked process that is about to leave with these portals. Fails unless they are idle.
+    pub fn survey(&mut self, pid: Pid, descriptors: Vec<i32>, regions: &[Region]) -> anyhow::Result<()> {
+        let mut idle = BTreeMap::new();
+        for descriptor in descriptors.iter().filter(|descriptor| ProcFile::behind(pid, **descriptor).is_none()) {
+            // The kernel shows nothing of a ring that is locked.
+            let ring = Ring::behind(pid, *descriptor).context(BUSY_RING)?;
+            ensure!(ring.queued == ring.taken && ring.taken == ring.completed, BUSY_RING);
+            idle.insert(ring.inode, ring.taken);
+        }
+        let queues = || regions.iter().filter(|region| region.name == RING);
+        ensure!(idle == self.rings && queues().all(|region| idle.contains_key(&region.inode)), BUSY_RING);
+        ensure!(
+            descriptors.is_empty() || Arc::strong_count(&self.kin) == 1 && !self.may_descendant_have_one(pid),
+            "it has an io_uring or its own memory open, which it may share with a process that it has started"
+        );
+        (self.descriptors, self.queues) = (descriptors, queues().map(|region| region.range.clone()).collect());
+        Ok(())
+    }
+
+    /// `kin` does not count those that have kept a descriptor through an exec.
+    fn may_descendant_have_one(&self, pid: Pid) -> bool {
+        let has_one = |other: Pid| {
+            let is_one = |number| match ProcFile::behind(other, number) {
+                Some(file) => file.pid == pid && file.view.is_none(),
+                None => {
+                    !self.rings.is_empty()
+                        && Ring::behind(other, number).is_some_and(|ring| self.rings.contains_key(&ring.inode))
+                }
+            };
+            Task::of(other.0).and_then(|task| task.descriptors()).is_ok_and(|mut all| all.any(is_one))
+        };
+        let (mut unseen, mut count) = (vec![pid], 0);
+        while let Some(next) = unseen.pop() {
+            count += 1;
+            match children(next) {
+                _ if count > MOST_DESCENDANTS || next != pid && has_one(next) => return true,
+                None if next == pid => return true,
+                found => unseen.extend(found.into_iter().flatten()),
+            }
+        }
+        false
+    }
+
+    pub fn are_any(&self) -> bool {
+        !self.descriptors.is_empty()
+    }
+
+    pub fn is_ring_at(&self, range: &Range<u64>) -> bool {
+        self.queues.iter().any(|queue| overlaps(queue, range))
+    }
+
+    /// What its deputy is to do in the place of this request, if that concerns a portal.
+    pub fn divert(&self, request: &Request) -> Option<Request> {
+        let go_home = |nr| {
+            let reason = format!("it called {} while it had an io_uring or its own memory open", table::name(nr));
+            Some(Request::GoHome { reason, is_call: true, buffer: None })
+        };
+        match request {
+            _ if !self.are_any() => None,
+            Request::Packet(packet) if self.may_be_used_by(packet.nr(), packet.args()) => go_home(packet.nr()),
+            Request::Clone { flags } if flags & libc::CLONE_THREAD as u64 == 0 => go_home(libc::SYS_clone as u64),
+            Request::Access(access, _) if self.is_changed_by(access) => {
+                let reason = "it is putting a request into an io_uring".to_owned();
+                Some(Request::GoHome { reason, is_call: false, buffer: None })
+            }
+            _ => None,
+        }
+    }
+
+    fn may_be_used_by(&self, nr: u64, args: &[u64; 6]) -> bool {
+        let is_portal = |value: &u64| self.descriptors.contains(&(*value as i32));
+        match nr as i64 {
+            libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_pidfd_getfd => true,
+            libc::SYS_mmap => is_portal(&args[4]),
+            _ => {
+                table::shape(nr, args).into_iter().flatten().zip(args).any(|(arg, it)| *arg == Arg::Fd && is_portal(it))
+            }
+        }
+    }
+
+    /// A kernel thread that polls the ring needs no call to take a request.
+    fn is_changed_by(&self, access: &Access) -> bool {
+        let is_queue = |start: u64, len: u64| self.is_ring_at(&(start..start.saturating_add(len)));
+        match access {
+            Access::Read(_) => false,
+            Access::Word(change) => change.bits != 0 && is_queue(change.address, 8),
+            Access::Write(places, _) => places.iter().any(|it| is_queue(it.start, it.end.saturating_sub(it.start))),
+            Access::Copy { from, to } => is_queue(*to, from.end.saturating_sub(from.start)),
+            Access::Take { address, .. } | Access::Post(address) => is_queue(*address, 8),
+        }
+    }
+}
