@@ -21,6 +21,7 @@ mod moves;
 mod night;
 mod no_gain;
 mod no_slower;
+mod outages;
 mod peers;
 mod pool_rate;
 mod racing;
@@ -84,6 +85,8 @@ enum Part {
     Held,
     /// 20,000 processes, 4,800 of them away and calling: listing them, a crash of a host, and their end. --cpus is home's
     Crowd,
+    /// 2,000 processes away under --recover, while home or half of its hosts are cut off. --seconds is the long outages' [60]
+    Outages,
     /// Small programs that one home starts, sends away and reaps a second. --cpus is home's, --processes the most at once
     Births,
     /// The same for scripts of eight commands around a simulation
@@ -232,6 +235,7 @@ fn main() -> Result<()> {
             Part::Mixed => mixed::measure(&size)?,
             Part::EventCost => event_cost::measure(&size)?,
             Part::Crowd => crowd::run(&size)?,
+            Part::Outages => outages::measure(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::Births => births::programs(&size)?,
             Part::ScriptRate => births::scripts(&size)?,

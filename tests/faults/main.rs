@@ -6,6 +6,7 @@ mod fault;
 mod kin;
 mod matrix;
 mod races;
+mod rejoining_matrix;
 mod stale_pids;
 mod traitors;
 

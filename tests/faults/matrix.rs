@@ -16,20 +16,20 @@ use crate::kin::{self, Kin};
 
 const PROMISED: Duration = seconds(10);
 
-struct Subject<'lab> {
-    case: Case,
-    job: Job,
+pub struct Subject<'lab> {
+    pub case: Case,
+    pub job: Job,
     pid: i32,
-    hold: Hold<'lab>,
-    mover: Option<Job>,
+    pub hold: Hold<'lab>,
+    pub mover: Option<Job>,
     /// When it was seen to have ended within the promised time, and the last number in its log then.
     ended: Option<(SystemTime, u64)>,
 }
 
 impl<'lab> Subject<'lab> {
-    fn start(lab: &'lab Lab, case: Case) -> Self {
+    pub fn start(lab: &'lab Lab, case: Case, options: &str) -> Self {
         let home = lab.node(HOME);
-        let (job, pid) = home.start_program("", "witness");
+        let (job, pid) = home.start_program(options, "witness");
         if case.from != HOME {
             home.move_to(pid, &lab.node(case.from).name());
         }
@@ -40,7 +40,7 @@ impl<'lab> Subject<'lab> {
         Self { case, job, pid, hold: Hold::arm(lab.node(case.held), case.point, pid), mover: None, ended: None }
     }
 
-    fn set_off(&mut self, lab: &Lab) {
+    pub fn set_off(&mut self, lab: &Lab) {
         match self.case.operation {
             Operation::Move | Operation::Precopy => {
                 self.mover = Some(lab.node(HOME).mover(self.pid, &lab.node(self.case.to).name()).spawn())
@@ -50,7 +50,7 @@ impl<'lab> Subject<'lab> {
         }
     }
 
-    fn wait_at_point(&self) {
+    pub fn wait_at_point(&self) {
         wait_until(&format!("{:?} to get there", self.case), PATIENCE, || {
             let ended = self.mover.as_ref().filter(|mover| !mover.is_running());
             self.hold.is_reached() || ended.is_some_and(|mover| panic!("{:?}: {:?}", self.case, mover.wait()))
@@ -61,12 +61,12 @@ impl<'lab> Subject<'lab> {
         read_log(home, self.pid).unwrap_or_else(|error| panic!("{:?}: {error}", self.case)).0
     }
 
-    fn wait_for_progress(&self, home: Node) {
+    pub fn wait_for_progress(&self, home: Node) {
         let (before, what) = (self.written(home), format!("{:?} to go on", self.case));
         wait_until(&what, PATIENCE, || self.written(home) > before + 1 || !self.job.is_running());
     }
 
-    fn judge(&self, home: Node, fault: Fault, evidence: &Evidence) -> Result<(), String> {
+    pub fn judge(&self, home: Node, fault: Fault, evidence: &Evidence) -> Result<(), String> {
         let require = |holds: bool, complaint: &str| if holds { Ok(()) } else { Err(complaint.to_owned()) };
         let (outcome, history) = (self.job.wait(), evidence.of(self.pid));
         let (written, births) = read_log(home, self.pid)?;
@@ -97,7 +97,7 @@ fn at_every_point(fault: Fault) {
     let (lab, evidence) = (Lab::builder(3).faulty().up(), Evidence::default());
     let home = lab.node(HOME);
     let copies = || lab.nodes().flat_map(|node| evidence.look_at(node)).count();
-    let mut subjects: Vec<_> = Case::all().into_iter().map(|case| Subject::start(&lab, case)).collect();
+    let mut subjects: Vec<_> = Case::all().into_iter().map(|case| Subject::start(&lab, case, "")).collect();
     wait_until("a sight of every witness", PATIENCE, || copies() == subjects.len());
     let mut families: Vec<_> = (0..kin::POINTS.len()).map(|index| Kin::start(&lab, index)).collect();
     subjects.iter_mut().for_each(|subject| subject.set_off(&lab));

@@ -104,17 +104,12 @@ fn a_host_that_was_only_paused_adds_nothing_when_it_comes_back() {
         &format!("1 {ALL_INPUTS}"),
         |lab| lab.node(1).pause(),
         |lab| {
-            // Under the first version of cgroups, a frozen process dies only when it is thawed.
-            for runner in lab.node(1).processes().iter().filter(|process| process.command_line == "roam runner") {
-                let status = fs::read_to_string(format!("/proc/{}/status", runner.machine_pid)).unwrap_or_default();
-                // The pause may have caught it with a SIGCHLD pending too.
-                let pending =
-                    status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:\t")?, 16).ok());
-                assert!(
-                    pending.is_some_and(|mask| mask & 1 << (SIGKILL - 1) != 0),
-                    "it would wake up with its bodies: {status}"
-                );
-            }
+            // The sending of this signal has made each of its threads stop before its next instruction.
+            let pid = lab.node(0).ps()[0]["pid"].as_i64().expect("a PID") as i32;
+            let body = lab.node(1).body(pid).expect("the old body");
+            let status = fs::read_to_string(format!("/proc/{}/status", body.machine_pid)).unwrap_or_default();
+            let pending = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:\t")?, 16).ok());
+            assert!(pending.is_some_and(|mask| mask & 1 << (SIGCONT - 1) != 0), "it would wake up and run: {status}");
             lab.node(1).resume();
         },
     );

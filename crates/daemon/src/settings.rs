@@ -83,6 +83,9 @@ pub struct Settings {
     /// Under --recover, take a new image of a process before it has computed for this long [default: 600]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub image_seconds: Option<u32>,
+    /// Under --recover, wait this long for hosts that an outage has cut off, before their processes are replayed [default: 900]
+    #[arg(long, value_name = "SECONDS")]
+    pub outage_seconds: Option<u32>,
     /// Confine this home's jobs to these folders, unless they say otherwise. `.` is a job's own, and `~` its user's home
     #[arg(long, value_name = "FOLDER")]
     pub confine: Vec<PathBuf>,
@@ -158,6 +161,7 @@ impl Settings {
             manual: self.manual || file.manual,
             recover: self.recover || file.recover,
             image_seconds: self.image_seconds.or(file.image_seconds),
+            outage_seconds: self.outage_seconds.or(file.outage_seconds),
             confine: if self.confine.is_empty() { file.confine } else { self.confine },
             read_only: if self.read_only.is_empty() { file.read_only } else { self.read_only },
             hosts: if self.hosts.is_empty() { file.hosts } else { self.hosts },
@@ -263,7 +267,8 @@ impl Settings {
 
     pub(crate) fn recovery(&self) -> RecoverySpec {
         let seconds = self.image_seconds.unwrap_or(600).max(1);
-        RecoverySpec { folder: self.state(), image_period: Duration::from_secs(seconds.into()) }
+        let longest_outage = Duration::from_secs(self.outage_seconds.unwrap_or(900).into());
+        RecoverySpec { folder: self.state(), image_period: Duration::from_secs(seconds.into()), longest_outage }
     }
 
     pub(crate) fn state(&self) -> PathBuf {

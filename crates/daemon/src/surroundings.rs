@@ -1,7 +1,7 @@
 //! What the daemon knows that explains a job's fortunes: how busy this node is, who has the cluster's cores, and whether
 //! this node is cut off. Nothing is measured until somebody asks.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::read_to_string;
 use std::time::Duration;
@@ -10,19 +10,17 @@ use roam_protocol::limits::{HomeLoad, Surroundings};
 use roam_protocol::listing::NodeState;
 use roam_protocol::local::KeeperSpec;
 use roam_protocol::placement::Report;
+use roam_protocol::rejoin::Isolation;
 
 use crate::Daemon;
 
 /// Rates are measured over at least the first of these, and for a command over at most the second.
 const SPAN: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(6));
-/// Gossip is answered twice a second, and a host is lost after 7 s.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Gauge {
     last: RefCell<Option<(Counters, HomeLoad)>>,
-    /// When another node was last heard, if several were up then. The silence of a single one says nothing of this node.
-    heard: Cell<Option<Duration>>,
+    isolation: RefCell<Isolation>,
 }
 
 struct Counters {
@@ -34,11 +32,11 @@ struct Counters {
 
 impl Daemon {
     pub fn note_gossip(&self) {
-        self.gauge.heard.set(self.gossip.members.borrow().up().nth(1).map(|_| self.now()));
+        self.gauge.isolation.borrow_mut().hear(self.now(), self.gossip.members.borrow().up().nth(1).is_some());
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.gauge.heard.get().is_some_and(|heard| self.now() > heard + CUT_OFF_AFTER)
+        self.gauge.isolation.borrow().is_cut_off(self.now())
     }
 
     pub async fn surroundings(&self, job: &KeeperSpec) -> Surroundings {

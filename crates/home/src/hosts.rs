@@ -14,6 +14,7 @@ use roam_protocol::deferred::Deferral;
 use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTORS};
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Order, Report, Step, ToHome, ToHost};
+use roam_protocol::listing::EventKind;
 use roam_protocol::local::{FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
@@ -68,7 +69,8 @@ pub async fn refresh_usages(job: &Job) {
         host.outbox.send(ToHost::AskUsages);
         answer.await
     };
-    let hosts: Vec<_> = job.hosts.borrow().values().filter(|host| host.is_in_use()).cloned().collect();
+    let hosts: Vec<_> =
+        job.hosts.borrow().values().filter(|host| host.is_in_use() && !host.is_silent()).cloned().collect();
     let _ = tokio::time::timeout(USAGE_PATIENCE, join_all(hosts.into_iter().map(ask))).await;
 }
 
@@ -159,7 +161,9 @@ impl Listener {
         loop {
             match link.next().await {
                 Ok(Incoming::Message(message)) => self.on_message(message).await,
-                Ok(Incoming::Doubt) => self.fail_arrivals(),
+                Ok(Incoming::Doubt) => self.fail_moves(),
+                Ok(Incoming::Silent) => self.set_silent(true),
+                Ok(Incoming::Rejoined) => self.set_silent(false),
                 Err(error) => return error,
             }
             self.host.unheard.fetch_sub(1, SeqCst);
@@ -186,7 +190,7 @@ impl Listener {
 
     async fn wait_out_lease(&self) {
         while self.host.has_lease() && self.guests().next().is_some() {
-            self.fail_arrivals();
+            self.fail_moves();
             tokio::time::sleep(CHECK_PERIOD).await;
         }
     }
@@ -294,11 +298,28 @@ impl Listener {
         self.host.told_usages.notify_waiters();
     }
 
-    /// A body that is still being built has the epoch of its move.
-    fn fail_arrivals(&self) {
-        for (epoch, record) in self.guests().filter(|(epoch, record)| !record.is_live(*epoch)) {
-            let reason = format!("{} does not answer", self.host.peer.node);
-            record.post(Mail::News(epoch, News::Step(epoch, Step::Failed(reason))));
+    /// Those to the host, and once home waits for it, those from it too. A body that is still being built has the epoch of its move.
+    fn fail_moves(&self) {
+        for (epoch, record) in self.guests() {
+            let departure = || record.copies.borrow().moving().filter(|_| self.host.is_silent());
+            if let Some(failed) = if record.is_live(epoch) { departure() } else { Some(epoch) } {
+                record.post(Mail::News(epoch, News::Step(failed, Step::Failed(self.host.no_answer()))));
+            }
+        }
+    }
+
+    fn set_silent(&self, is_silent: bool) {
+        self.host.set_silent(is_silent);
+        let node = &self.host.peer.node;
+        let (kind, to, reason) = match is_silent {
+            true => {
+                (EventKind::Recovering, None, format!("an outage has cut {node} off from home, which waits for it"))
+            }
+            false => (EventKind::Rejoined, Some(node), format!("{node} is in reach again")),
+        };
+        for (_, record) in self.guests().filter(|(epoch, record)| record.is_live(*epoch)) {
+            self.job.announce(kind, record.pid, Some(node.clone()), to.cloned(), reason.clone());
+            record.wakeup.notify_one();
         }
     }
 

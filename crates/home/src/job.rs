@@ -98,6 +98,7 @@ impl Job {
             own: spec.node.cpu.class(),
             is_logged: spec.recovery.is_some(),
             patches_libc: spec.options.patches_libc,
+            outages: link::Outages::new(spec.recovery.as_ref().map_or(Duration::ZERO, |it| it.longest_outage)),
             stamper: Stamper::new().into(),
             cache: cache.clone(),
             changes: files.watches.changes().clone(),

@@ -9,8 +9,10 @@ use anyhow::{Context, anyhow, ensure};
 use roam_net::channel::{self, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Stream};
+use roam_net::resumable::{Health, Resumable};
 use roam_protocol::cpu::Cpu;
 use roam_protocol::input::{Answer, ToInput};
+use roam_protocol::lease::TERM_NS;
 use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost};
 
 use crate::runner::Runner;
@@ -20,6 +22,8 @@ use crate::{body, growth};
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 const GREETING_LIMIT_BYTES: usize = 32 << 10;
+/// A reset most often means that the keeper is gone. If it is not, it finds the link silent and dials within this time.
+const RESET_PATIENCE: Duration = Duration::from_nanos(TERM_NS);
 
 /// Home may link again and again. Only the newest link has a session.
 pub struct Links {
@@ -27,11 +31,22 @@ pub struct Links {
     pub images: Rc<Images>,
     session: RefCell<Weak<Session>>,
     newest: Cell<u64>,
+    /// A resumption has it to itself while it is under way.
+    current: tokio::sync::Mutex<Current>,
+}
+
+/// The link that has the session. The numbers are those of `Purpose::Resume`.
+#[derive(Default)]
+struct Current {
+    number: u64,
+    attempt: u64,
+    bytes: Weak<Resumable>,
 }
 
 impl Links {
     pub fn new(runner: Rc<Runner>) -> Self {
-        Self { images: Rc::new(Images::new(runner.clone())), runner, session: RefCell::default(), newest: Cell::new(0) }
+        let (session, newest, current) = Default::default();
+        Self { images: Rc::new(Images::new(runner.clone())), runner, session, newest, current }
     }
 
     pub fn session(&self) -> Option<Rc<Session>> {
@@ -58,8 +73,16 @@ impl Links {
                     ensure!(peer == runner.spec.home, "{peer} is not the job's home");
                     runner.transport.serve_home_at(stream.get_ref().0.tcp.peer_addr()?.ip());
                     link::narrow(&stream)?;
+                    if is_logged {
+                        link::persist(&stream)?;
+                    }
                     roam_faults::job_point("greeted").await;
                     self.serve(stream, number, cpu, is_logged, patches_libc).await?;
+                }
+                Purpose::Resume { number, attempt, received } => {
+                    ensure!(peer == runner.spec.home, "{peer} is not the job's home");
+                    roam_faults::job_point("resuming").await;
+                    self.resume(stream, number, attempt, received).await?;
                 }
             }
             Ok(())
@@ -67,6 +90,21 @@ impl Links {
         if let Err(error) = serve.await {
             tracing::warn!(home = %runner.spec.home, "{error:#}");
         }
+    }
+
+    /// This grants no lease. The bodies go on only when home renews that.
+    async fn resume(&self, mut stream: Stream, number: u64, attempt: u64, received: u64) -> anyhow::Result<()> {
+        let mut current = self.current.lock().await;
+        let Some(bytes) = current.bytes.upgrade().filter(|_| current.number == number && current.attempt < attempt)
+        else {
+            return Ok(frame::write(&mut stream, &None::<u64>).await?);
+        };
+        current.attempt = attempt;
+        self.runner.transport.serve_home_at(stream.get_ref().0.tcp.peer_addr()?.ip());
+        link::narrow(&stream).and(link::persist(&stream))?;
+        drop(bytes.detach(Health::Reset));
+        frame::write(&mut stream, &Some(bytes.received())).await?;
+        Ok(bytes.attach(stream, received)?)
     }
 
     /// Returns when the link is over, and with it every body.
@@ -89,24 +127,42 @@ impl Links {
         let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
         frame::write(&mut stream, &answer).await?;
         let session = session?;
+        let (bytes, mut current) = (Rc::new(Resumable::new(stream, is_logged)), self.current.lock().await);
         check_newest()?;
         self.session.replace(Rc::downgrade(&session));
-        let (reader, writer) = tokio::io::split(stream);
-        let inbox = LinkReader(session.clone());
+        *current = Current { number, attempt: 0, bytes: Rc::downgrade(&bytes) };
+        drop(current);
+        let (inbox, had_lease_at_reset) = (LinkReader(session.clone(), bytes.clone()), Cell::new(false));
         let outcome = tokio::select! {
             biased;
             outcome = session.sandbox.listen() => outcome.context("listening to the sandbox"),
-            _ = channel::read(reader, &inbox) => Ok(()),
-            _ = session.outbox.write(writer, || ()) => Ok(()),
-            outcome = session.run() => outcome,
+            _ = channel::read(&*bytes, &inbox) => Ok(()),
+            _ = session.outbox.write(&*bytes, || ()) => Ok(()),
+            outcome = session.run(&bytes) => outcome,
             outcome = growth::guard(&session) => outcome,
+            () = await_final_reset(&session, &bytes, &had_lease_at_reset), if is_logged => Ok(()),
         };
+        if !session.has_lease() && !had_lease_at_reset.get() {
+            self.images.await_home();
+        }
         session.end();
         outcome
     }
 }
 
-struct LinkReader(Rc<Session>);
+/// Returns when the connection has been reset, and no other has taken its place.
+async fn await_final_reset(session: &Session, bytes: &Resumable, had_lease: &Cell<bool>) {
+    let mut health = bytes.health();
+    while health.wait_for(|health| *health == Health::Reset).await.is_ok() {
+        had_lease.set(session.has_lease());
+        if tokio::time::timeout(RESET_PATIENCE, health.changed()).await.is_err() {
+            return;
+        }
+        had_lease.set(false);
+    }
+}
+
+struct LinkReader(Rc<Session>, Rc<Resumable>);
 
 impl Recipient for LinkReader {
     type Preface = Preface;
@@ -120,7 +176,10 @@ impl Recipient for LinkReader {
     fn message(&self, message: ToHost) {
         let session = &self.0;
         match message {
-            ToHost::Renewed { asked_ns, token } => session.on_renewal(asked_ns, token),
+            ToHost::Renewed { asked_ns, token, received } => {
+                self.1.acknowledge(received);
+                session.on_renewal(asked_ns, token)
+            }
             ToHost::ToCache(message) => session.cache.borrow_mut().receive(message),
             ToHost::Viewed(number, reply) => session.on_viewed(number, reply),
             ToHost::ToInput(mut message) => {

@@ -186,6 +186,15 @@ impl<T: Message> Outbox<T> {
         lanes.queued + lanes.urgents
     }
 
+    /// A mark behind the ordinary messages that have been queued so far.
+    pub fn mark(&self) -> u64 {
+        self.0.lanes.lock().queued
+    }
+
+    pub fn has_passed(&self, mark: u64) -> bool {
+        self.0.lanes.lock().written >= mark
+    }
+
     pub fn len(&self) -> usize {
         self.0.lanes.lock().ordinary.len()
     }
@@ -196,10 +205,10 @@ impl<T: Message> Outbox<T> {
 
     /// Returns when all that is queued now has been written, for a sender that must not run ahead of the link.
     pub async fn passed(&self) {
-        let last = self.0.lanes.lock().queued;
+        let last = self.mark();
         loop {
             let progressed = self.0.progressed.notified();
-            if self.0.lanes.lock().written >= last {
+            if self.has_passed(last) {
                 return;
             }
             progressed.await;

@@ -13,6 +13,7 @@ pub mod pages;
 pub mod proof;
 pub mod relay;
 mod reread;
+pub mod resumable;
 pub mod seal;
 pub mod sealed_pages;
 pub mod version;

@@ -253,6 +253,12 @@ pub fn narrow(stream: &Stream) -> io::Result<()> {
     roam_os::sockets::limit_unread(stream.get_ref().0.tcp.as_fd(), UNREAD_LIMIT_BYTES)
 }
 
+/// Has TCP try for as long as a link may be resumed. That is how a runner learns that a silent home has booted again.
+pub fn persist(stream: &Stream) -> io::Result<()> {
+    let patience_ms = (roam_protocol::lease::REJOINABLE_NS / 1_000_000) as u32;
+    Ok(rustix::net::sockopt::set_tcp_user_timeout(&stream.get_ref().0.tcp, patience_ms)?)
+}
+
 /// Suits a connection to bulk data, on which nothing is urgent.
 pub(crate) fn widen(stream: &mut Stream) -> io::Result<()> {
     const BULK_BYTES: usize = 256 << 10;
@@ -274,7 +280,7 @@ fn tune(socket: &impl AsFd) -> io::Result<()> {
     roam_os::sockets::cap_retransmit_timeout(socket.as_fd(), RETRANSMIT_CAP)
 }
 
-pub(crate) fn hung_up(error: &io::Error) -> bool {
+pub fn hung_up(error: &io::Error) -> bool {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
 }

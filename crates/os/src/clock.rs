@@ -12,38 +12,6 @@ pub enum Cpu {
     Total = 2,
 }
 
-/// Has the kernel kill this process at a set time, even if the process is frozen or the machine has been asleep.
-pub struct KillTimer(libc::timer_t);
-
-impl KillTimer {
-    pub fn new() -> io::Result<Self> {
-        let mut timer = std::ptr::null_mut();
-        // SAFETY: all zeros are a valid `sigevent`, and both pointers are to live values.
-        unsafe {
-            let mut event: libc::sigevent = std::mem::zeroed();
-            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGKILL);
-            crate::check(libc::timer_create(libc::CLOCK_BOOTTIME, &mut event, &mut timer).into())?;
-        }
-        Ok(Self(timer))
-    }
-
-    /// To a reading of `CLOCK_BOOTTIME`, or to never.
-    pub fn set(&self, at_ns: Option<u64>) -> io::Result<()> {
-        let time = |ns: u64| libc::timespec { tv_sec: (ns / NS_PER_S) as i64, tv_nsec: (ns % NS_PER_S) as i64 };
-        let setting = libc::itimerspec { it_interval: time(0), it_value: time(at_ns.unwrap_or(0)) };
-        // SAFETY: the timer exists until this is dropped, and the setting is a live value.
-        let result = unsafe { libc::timer_settime(self.0, libc::TIMER_ABSTIME, &setting, std::ptr::null_mut()) };
-        crate::check(result.into()).map(drop)
-    }
-}
-
-impl Drop for KillTimer {
-    fn drop(&mut self) {
-        // SAFETY: the timer exists, and is not used again.
-        unsafe { libc::timer_delete(self.0) };
-    }
-}
-
 pub fn now_ns(clock: i32) -> u64 {
     ask(libc::clock_gettime, clock).unwrap_or(0)
 }

@@ -20,7 +20,9 @@ pub const DOUBTED_AFTER_NS: u64 = 2 * SECOND_NS;
 const PROBED_AFTER_NS: u64 = SECOND_NS;
 /// How long frozen bodies keep their memory for a home that may only be paused.
 pub const ABANDON_AFTER_NS: u64 = 600 * SECOND_NS;
-/// How long after that a host keeps the later images of a home that has fallen silent. They take only its disk.
+/// The same for those of a job that is to be recovered, whose home may be suspended overnight.
+pub const REJOINABLE_NS: u64 = 16 * 3600 * SECOND_NS;
+/// How long after a link has ended in silence a host keeps the later images of that home. They take only its disk.
 pub const IMAGES_KEPT_NS: u64 = 3600 * SECOND_NS;
 
 /// The runner's side.
@@ -47,8 +49,8 @@ impl Lease {
         now_ns.saturating_sub(self.asked_ns) < TERM_NS
     }
 
-    pub fn is_abandoned(&self, now_ns: u64) -> bool {
-        now_ns.saturating_sub(self.asked_ns) > ABANDON_AFTER_NS
+    pub fn is_abandoned(&self, now_ns: u64, may_rejoin: bool) -> bool {
+        now_ns.saturating_sub(self.asked_ns) > if may_rejoin { REJOINABLE_NS } else { ABANDON_AFTER_NS }
     }
 }
 

@@ -39,6 +39,14 @@ pub enum Purpose {
         is_logged: bool,
         patches_libc: bool,
     },
+    /// The link with this number is to go on over this connection. Home has had so many of its bytes, and is answered by the
+    /// same count of the runner's, in an `Option` that is empty if the link is over.
+    Resume {
+        number: u64,
+        /// Rises from try to try, so that a greeting which was held up cannot replace a newer one.
+        attempt: u64,
+        received: u64,
+    },
     Pages,
     /// Asks for a file or a template, from this offset on.
     Relay(FileId, u64),
@@ -60,6 +68,8 @@ pub enum ToHost {
     Renewed {
         asked_ns: Option<u64>,
         token: u64,
+        /// How many of the link's bytes the sender has had: see `rejoin`.
+        received: u64,
     },
     Order(Epoch, Order),
     /// Answers the `Ask` that has this number.
@@ -88,6 +98,8 @@ pub enum ToHome {
     Renew {
         asked_ns: u64,
         token: u64,
+        /// As in `ToHost::Renewed`.
+        received: u64,
     },
     News(Epoch, News),
     Reports(Vec<(Epoch, Report)>),

@@ -188,6 +188,7 @@ pub enum EventKind {
     Lost,
     Recovering,
     Recovered,
+    Rejoined,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

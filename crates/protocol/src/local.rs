@@ -61,6 +61,8 @@ pub struct RecoverySpec {
     pub folder: PathBuf,
     /// The most work that a loss may cost.
     pub image_period: std::time::Duration,
+    /// For how long hosts that an outage has cut off are waited for.
+    pub longest_outage: std::time::Duration,
 }
 
 /// What keepers and runners need to know of their node.

@@ -74,6 +74,24 @@ fn page_files(host: Node) -> Vec<fs::Metadata> {
 }
 
 #[test]
+fn a_guest_that_waits_for_its_home_makes_way_for_an_owner_and_rejoins() {
+    let lab = Lab::builder(3).memory("1G").up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (guest, pid) = home.start_program("--recover --on n1", "paged 400");
+    let has_seen = |kind: &str| home.events().iter().any(|event| event["kind"] == kind);
+    lab.partition(&[0], &[1, 2]);
+    wait_until("the outage to be known", PATIENCE, || has_seen("recovering"));
+    let owner = take_850_mb(host);
+    wait_until("its memory to be free", PATIENCE, || host.body(pid).expect("its body").resident_bytes < 16 * MB);
+    owner.close_input();
+    owner.wait().ok();
+    lab.heal();
+    guest.send("go\n");
+    assert_eq!(guest.next_line(), "intact after 0 signals");
+    assert!(!has_seen("recovered"));
+}
+
+#[test]
 fn a_guest_makes_way_for_an_owner_and_goes_on_afterwards() {
     let lab = Stranded::lab();
     let (home, host) = (lab.node(0), lab.node(1));

@@ -111,7 +111,7 @@ impl Screen {
         let line = |event: &Event| {
             let tone = match event.kind {
                 EventKind::Lost => Tone::Alarm,
-                EventKind::Refused | EventKind::Recovering | EventKind::Recovered => Tone::Notice,
+                EventKind::Refused | EventKind::Recovering | EventKind::Recovered | EventKind::Rejoined => Tone::Notice,
                 _ => Tone::Plain,
             };
             let (kind, pid, route) = (table::word(&event.kind), event.pid.0, route(event));

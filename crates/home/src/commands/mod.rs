@@ -49,7 +49,10 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
             Incoming::Message(ToKeeper::Surroundings(around), _) => {
                 tokio::task::spawn_local(limit::tell_terminal(job.clone(), around));
             }
-            Incoming::Message(ToKeeper::CutOff(is_so), _) => job.reports.is_home_cut_off.set(is_so),
+            Incoming::Message(ToKeeper::CutOff(is_so), _) => {
+                job.reports.is_home_cut_off.set(is_so);
+                job.links.outages().set_cut_off(is_so);
+            }
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
             Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {
                 let _ = public.send((id, question));

@@ -22,6 +22,9 @@ const CHATTY: f64 = 100.0;
 
 pub fn place(job: &Job, record: &Record) -> String {
     let prospect = record.live().and_then(|body| body.host.direct.log_of(body.epoch)?.effects().prospect());
+    if let Some(host) = record.host().filter(|_| record.is_cut_off()) {
+        return format!("Process {} stands still on {host}, which an outage has cut off from home.", record.pid);
+    }
     let (pid, facts) = (record.pid, record.facts.borrow());
     if let Some(loss) = &facts.recovering {
         return format!("Process {pid} is being recovered, by a replay of what it had done, because {loss}.");

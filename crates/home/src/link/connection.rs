@@ -4,7 +4,7 @@ use std::io;
 use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, UnexpectedEof};
 use std::sync::Arc;
 use std::sync::atomic::{
-    AtomicBool,
+    AtomicBool, AtomicU64,
     Ordering::{Relaxed, SeqCst},
 };
 use std::time::Duration;
@@ -15,6 +15,7 @@ use roam_faults::Bug;
 use roam_net::channel::{self, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
+use roam_net::resumable::Resumable;
 use roam_os::clock::monotonic_ns;
 use roam_protocol::cpu::Class;
 use roam_protocol::fscache::FromCache;
@@ -24,6 +25,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::host::Host;
 use super::pass::Passes;
+use super::rejoining::Redialler;
 use super::shared::Shared;
 use crate::calls::budget::Room;
 use crate::calls::direct::Batch;
@@ -42,13 +44,20 @@ pub enum Incoming {
     Message(ToHome),
     /// The host has been silent for so long that no move should wait for it.
     Doubt,
+    /// Its lease has run out in an outage, and home waits for it.
+    Silent,
+    /// It has been heard again since.
+    Rejoined,
 }
 
 struct Connection {
     shared: Arc<Shared>,
     passes: Arc<Passes>,
     host: Arc<Host>,
+    bytes: Resumable,
     incoming: mpsc::Sender<Incoming>,
+    /// In the outbox, behind what was queued while the host was silent. That may stop or end a body, so no lease overtakes it.
+    arrears_mark: AtomicU64,
     silence: Mutex<SilenceTimer>,
     round_trips: Mutex<RoundTripTimer>,
     batch: Mutex<Batch>,
@@ -67,27 +76,42 @@ pub async fn run(
     incoming: mpsc::Sender<Incoming>,
 ) -> anyhow::Error {
     let node = host.peer.node.clone();
-    let (reader, writer) = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
-        Ok(Ok(stream)) => tokio::io::split(stream),
+    let bytes = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
+        Ok(Ok(stream)) => Resumable::new(stream, shared.is_logged),
         Ok(Err(error)) => return error,
         Err(_) => return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}"),
     };
     let (silence, round_trips) = (SilenceTimer::new(monotonic_ns()).into(), RoundTripTimer::new(monotonic_ns()).into());
-    let (batch, room, is_flooded) = Default::default();
-    let connection = Connection { shared, passes, host, incoming, silence, round_trips, batch, room, is_flooded };
+    let (arrears_mark, batch, room, is_flooded) = Default::default();
+    let connection = Connection {
+        shared,
+        passes,
+        host,
+        bytes,
+        incoming,
+        arrears_mark,
+        silence,
+        round_trips,
+        batch,
+        room,
+        is_flooded,
+    };
+    let Connection { shared, host, bytes, silence, .. } = &connection;
+    let redialler = Redialler { identity: &shared.identity, key: shared.key, peer: &host.peer, number, bytes };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
-        error = channel::read(reader, &connection) => error,
-        error = connection.host.direct.serve() => error,
-        error = connection.host.outbox.write(writer, || connection.preface()) => error,
+        error = channel::read(bytes, &connection) => error,
+        error = host.direct.serve() => error,
+        error = host.outbox.write(bytes, || connection.preface()) => error,
+        error = redialler.run(|| silence.lock().is_doubted()), if shared.is_logged => error,
     };
     tracing::debug!(%node, %error, "a link broke");
     // A runner that closes the link takes its bodies with it, and one that is cut off for cause is not trusted to keep
     // a lease. But a reset may come from a firewall, and beside a replay no body may run even for a moment.
     let is_deliberate = matches!(error.kind(), UnexpectedEof | PermissionDenied | QuotaExceeded);
-    if is_deliberate && !connection.shared.is_logged {
-        connection.host.stopped_by_ns.store(0, Relaxed);
+    if is_deliberate && !shared.is_logged {
+        host.stopped_by_ns.store(0, Relaxed);
     }
     match error.kind() {
         PermissionDenied => anyhow!("{node} has been revoked"),
@@ -100,6 +124,9 @@ async fn dial(shared: &Shared, host: &Host, number: u64) -> anyhow::Result<Strea
     let greet = async {
         let mut stream = link::dial(&shared.identity, &host.peer, Door::Runner(shared.key)).await?;
         link::narrow(&stream)?;
+        if shared.is_logged {
+            link::persist(&stream)?;
+        }
         frame::write(
             &mut stream,
             &Purpose::Link {
@@ -133,21 +160,34 @@ impl Connection {
 
     /// Returns when the host is lost.
     async fn keep_lease(&self) -> anyhow::Error {
+        let (mut vigil, mut was_lost) = (self.shared.outages.vigil(), false);
         loop {
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
             let now_ns = monotonic_ns();
             let is_lost = self.silence.lock().is_lost(now_ns) | self.round_trips.lock().is_lost(now_ns);
             self.host.is_behind.store(self.round_trips.lock().is_behind(), Relaxed);
-            if is_lost && !Bug::NeverLost.is_planted() {
+            let is_lost = is_lost && !Bug::NeverLost.is_planted();
+            let (token, is_doubted) = (self.round_trips.lock().token(), self.silence.lock().is_doubted());
+            if vigil.gives_up(Duration::from_nanos(token), is_doubted || self.host.is_behind(), is_lost) {
                 let silence = Duration::from_nanos(LOST_AFTER_NS);
                 return anyhow!("{} has been silent for {silence:?}, so it is down or cut off", self.host.peer.node);
-            } else if self.silence.lock().is_doubted() {
+            }
+            if is_lost {
+                self.arrears_mark.store(self.host.outbox.mark(), Relaxed);
+            }
+            if std::mem::replace(&mut was_lost, is_lost) != is_lost {
+                self.pass_on(if is_lost { Incoming::Silent } else { Incoming::Rejoined });
+            }
+            if is_doubted || is_lost {
                 self.pass_on(Incoming::Doubt);
             }
             // Or the start of a replay would depend on whether a reply happened to be on its way. This grants no lease.
             if self.shared.is_logged && self.silence.lock().is_probe_due() {
-                let token = self.round_trips.lock().token();
-                self.host.outbox.send_urgently(ToHost::Renewed { asked_ns: None, token });
+                self.host.outbox.send_urgently(ToHost::Renewed {
+                    asked_ns: None,
+                    token,
+                    received: self.bytes.received(),
+                });
             }
         }
     }
@@ -190,12 +230,15 @@ impl Recipient for Connection {
     fn message(&self, message: ToHome) {
         match message {
             _ if self.is_flooded.load(Relaxed) => {}
-            ToHome::Renew { asked_ns, token } => {
+            ToHome::Renew { asked_ns, token, received } => {
+                self.bytes.acknowledge(received);
+                let is_up_to_date = self.host.outbox.has_passed(self.arrears_mark.load(Relaxed));
                 let mut round_trips = self.round_trips.lock();
-                let asked_ns = round_trips.hear(token).then_some(asked_ns);
+                let asked_ns = (round_trips.hear(token) && is_up_to_date).then_some(asked_ns);
                 self.host.is_behind.store(round_trips.is_behind(), Relaxed);
                 asked_ns.inspect(|_| note_lease(&self.host));
-                self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
+                let (token, received) = (round_trips.token(), self.bytes.received());
+                self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token, received })
             }
             ToHome::Ask(epoch, ask) => {
                 let host = self.host.clone();

@@ -26,6 +26,8 @@ struct State {
     outbox: Option<Outbox<ToHost>>,
     /// See `NodeSpec::life`. It is set once the present link has given it, and so has told of all images that are gone.
     life: Option<u64>,
+    /// Home waits for the present link to outlast an outage.
+    is_silent: bool,
     /// The later images that it keeps, and who waits to hear that it has one.
     images: HashMap<Epoch, Option<oneshot::Sender<Answer>>>,
     /// The node's life before each silence that is yet to be explained.
@@ -52,7 +54,11 @@ impl Holder {
         let mut state = self.0.lock();
         let life = state.life.take();
         state.silences.extend(life.zip(silence.map(Arc::downgrade)));
-        state.outbox = None;
+        (state.outbox, state.is_silent) = (None, false);
+    }
+
+    pub(super) fn set_silent(&self, is_silent: bool) {
+        self.0.lock().is_silent = is_silent;
     }
 
     /// Whether there is no link, and something that only a new one can tell.
@@ -63,7 +69,8 @@ impl Holder {
     }
 
     pub fn is_in_reach(&self) -> bool {
-        self.0.lock().life.is_some()
+        let state = self.0.lock();
+        state.life.is_some() && !state.is_silent
     }
 
     pub fn image_count(&self) -> usize {

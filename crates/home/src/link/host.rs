@@ -60,6 +60,8 @@ pub struct Host {
 enum State {
     Dialling,
     Up,
+    /// Its lease has run out in an outage. Its bodies stand still, and home waits for it.
+    Silent,
     /// The link has ended, but its bodies may not have stopped yet.
     Ended(String),
     Lost(String),
@@ -131,6 +133,16 @@ impl Host {
             .send_if_modified(|state| *state == State::Dialling && std::mem::replace(state, State::Up) != State::Up);
     }
 
+    /// For a link that is up, or silent.
+    pub fn set_silent(&self, is_silent: bool) {
+        self.state.send_replace(if is_silent { State::Silent } else { State::Up });
+        self.holder.set_silent(is_silent);
+    }
+
+    pub fn is_silent(&self) -> bool {
+        *self.state.borrow() == State::Silent
+    }
+
     pub fn set_ended(&self, reason: String) {
         self.state.send_replace(State::Ended(reason));
     }
@@ -143,17 +155,22 @@ impl Host {
         if let State::Lost(reason) = &*self.state.borrow() { Some(reason.clone()) } else { None }
     }
 
-    /// Waits for that.
-    pub(super) async fn lost(&self) -> String {
-        let _ = self.state.subscribe().wait_for(|state| matches!(state, State::Lost(_))).await;
-        self.why_lost().unwrap_or_default()
+    /// Waits until it is lost or silent, and says why.
+    pub(super) async fn out_of_reach(&self) -> String {
+        let _ = self.state.subscribe().wait_for(|state| matches!(state, State::Lost(_) | State::Silent)).await;
+        self.why_lost().unwrap_or_else(|| self.no_answer())
+    }
+
+    pub fn no_answer(&self) -> String {
+        format!("{} does not answer", self.peer.node)
     }
 
     /// Waits until all that is queued for it has left, or never will.
     pub async fn flushed(&self) {
+        let mut state = self.state.subscribe();
         tokio::select! {
             () = self.outbox.passed() => {}
-            _ = self.lost() => {}
+            _ = state.wait_for(|state| matches!(state, State::Lost(_))) => {}
         }
     }
 
@@ -182,6 +199,7 @@ impl Host {
         let state = self.state.subscribe().wait_for(|state| *state != State::Dialling).await?.clone();
         match state {
             State::Ended(reason) | State::Lost(reason) => Err(anyhow!(reason)),
+            State::Silent => Err(anyhow!(self.no_answer())),
             State::Dialling | State::Up => Ok(ReservedHost { host: self, reservation, _user }),
         }
     }
@@ -195,6 +213,9 @@ impl Host {
 
     /// `id` is a number that has not been used before. The answer is `None` if the body ends first.
     pub async fn look(&self, id: u64, epoch: Epoch, tid: Pid, view: View) -> Option<ProcSample> {
+        if self.is_silent() {
+            return None;
+        }
         let (looker, sample) = oneshot::channel();
         self.lookers.lock().insert(id, (epoch, looker));
         self.outbox.send(ToHost::Order(epoch, Order::Look { id, tid, view }));

@@ -53,7 +53,7 @@ impl ImageCopy {
     pub async fn confirmed(&mut self, bytes: u64) -> anyhow::Result<FileId> {
         let answer = tokio::select! {
             answer = &mut self.answer => answer?,
-            reason = self.host.lost() => Err(reason),
+            reason = self.host.out_of_reach() => Err(reason),
             () = tokio::time::sleep(PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)) => Err("it took too long".to_owned()),
         };
         answer.map_err(|reason| anyhow!(reason)).with_context(|| format!("on {}", self.node()))

@@ -8,6 +8,7 @@ mod holder;
 mod host;
 mod images;
 mod pass;
+mod rejoining;
 mod shared;
 mod stamp;
 
@@ -27,6 +28,7 @@ pub use self::holder::{Holder, Verdict};
 pub use self::host::{Guests, Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
 use self::pass::Passes;
+pub use self::rejoining::Outages;
 pub use self::shared::Shared;
 pub use self::stamp::Stamper;
 use crate::calls::budget::{Budget, Overflow};
@@ -64,6 +66,10 @@ impl Links {
 
     pub fn stamp(&self) -> Stamp {
         self.shared.stamper.lock().stamp()
+    }
+
+    pub fn outages(&self) -> &Outages {
+        &self.shared.outages
     }
 
     /// `number` must rise from link to link.

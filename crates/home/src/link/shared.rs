@@ -9,6 +9,7 @@ use roam_protocol::clock::Stamp;
 use roam_protocol::cpu::{Class, Cpu};
 
 use super::host::Host;
+use super::rejoining::Outages;
 use super::stamp::Stamper;
 use crate::files::watches::Changes;
 use crate::fscache::CacheServer;
@@ -21,6 +22,7 @@ pub struct Shared {
     pub own: Class,
     pub is_logged: bool,
     pub patches_libc: bool,
+    pub outages: Outages,
     pub stamper: Mutex<Stamper>,
     pub cache: Arc<CacheServer>,
     pub changes: Arc<Changes>,

@@ -8,6 +8,7 @@ use roam_protocol::Pid;
 use roam_protocol::lease::{ABANDON_AFTER_NS, IMAGES_KEPT_NS};
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::Wish;
+use roam_protocol::rejoin::RELINKING;
 use tokio::time::{sleep, timeout};
 
 use crate::job::Job;
@@ -15,10 +16,8 @@ use crate::link::{StoredPages, Verdict};
 
 /// A process that has lost this many hosts may be what brings them down.
 const MOST_LOSSES: usize = 3;
-/// By then a host has dropped the images of a home that it cannot hear.
+/// By then a host whose link has ended has dropped the images.
 const LONGEST: Duration = Duration::from_nanos(ABANDON_AFTER_NS + IMAGES_KEPT_NS);
-/// Once home reaches one node, it reaches within this time all that are up.
-const RELINKING: Duration = Duration::from_secs(10);
 /// A longer wait for an image is one that the user should know of.
 const UNTOLD: Duration = Duration::from_secs(20);
 const LOOK_PERIOD: Duration = Duration::from_millis(250);

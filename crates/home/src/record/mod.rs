@@ -284,6 +284,11 @@ impl Record {
         self.facts.borrow().recovering.is_some()
     }
 
+    /// Whether home waits for its host to come back from an outage.
+    pub fn is_cut_off(&self) -> bool {
+        self.live().is_some_and(|body| body.host.is_silent())
+    }
+
     pub fn is_lost(&self) -> bool {
         self.facts.borrow().lost.is_some()
     }
@@ -305,7 +310,7 @@ impl Record {
     pub fn doing(&self) -> Doing {
         match self.hold.get() {
             _ if self.is_moving() => Doing::Moving,
-            _ if self.is_recovering() => Doing::Recovering,
+            _ if self.is_recovering() || self.is_cut_off() => Doing::Recovering,
             Some(Hold::ForMove) if self.is_away() => Doing::Running,
             Some(_) => Doing::Held,
             None if self.has_turn.get() => Doing::Held,

@@ -262,6 +262,9 @@ impl Body {
         }
         self.set_stop_timer(tid).await?;
         self.set_timer_alarms(tid).await?;
+        if self.has_stop_timer_expired(tid)? {
+            return self.suspend_after_pause().await;
+        }
         let state = match self.thread(tid)?.take_wait() {
             Some(wait) => self.enter_wait(tid, wait)?.map(|waiting| State::InFutex(Box::new(waiting))),
             None => Some(State::Running),

@@ -62,6 +62,23 @@ impl Body {
         Ok(())
     }
 
+    /// If so, the stop that it caused may be over, and nothing would keep the thread from running. If it expires only after
+    /// this look, the thread stops again as soon as it is let go.
+    pub(super) fn has_stop_timer_expired(&mut self, tid: Pid) -> anyhow::Result<bool> {
+        if !self.session.is_logged {
+            return Ok(false);
+        }
+        let group = self.thread(tid)?.group;
+        Ok(self.thread(group)?.stop_timer.is_some_and(|timer| timer.at_ns <= now_ns(libc::CLOCK_BOOTTIME)))
+    }
+
+    /// The runner may not have looked at the lease since it woke. If that still holds, the next turn releases the body again.
+    pub(super) async fn suspend_after_pause(&mut self) -> anyhow::Result<()> {
+        self.session.check_lease();
+        self.is_suspended = true;
+        Box::pin(self.park_all()).await
+    }
+
     fn must_put_off(&self, timer: StopTimer) -> bool {
         timer.at_ns < self.session.overdue_ns() && timer.at_ns < now_ns(libc::CLOCK_BOOTTIME) + LEAST_LEFT_NS
     }

@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use roam_net::channel::Outbox;
-use roam_os::clock::{KillTimer, now_ns};
+use roam_net::resumable::Resumable;
+use roam_os::clock::now_ns;
 use roam_os::procfs::CoreTimes;
 use roam_protocol::Epoch;
 use roam_protocol::cpu::Cpu;
@@ -128,11 +129,11 @@ impl Session {
     }
 
     /// Does the session's own chores. Returns when it has failed, or another link has replaced it.
-    pub async fn run(&self) -> anyhow::Result<()> {
+    pub async fn run(&self, bytes: &Resumable) -> anyhow::Result<()> {
         tokio::select! {
             biased;
             outcome = self.alarms.run() => outcome.context("timing sleeps"),
-            outcome = self.keep_lease() => outcome,
+            outcome = self.keep_lease(bytes) => outcome,
             outcome = self.relieve() => outcome,
             outcome = self.pace.keep(self.runner.terms.subscribe(), || self.wake_bodies()) => outcome,
             () = self.replaced.notified() => Ok(()),
@@ -143,11 +144,12 @@ impl Session {
         self.replaced.notify_one();
     }
 
+    pub fn has_lease(&self) -> bool {
+        self.lease.get().holds(lease_now_ns())
+    }
+
     /// Destroys every body.
     pub fn end(&self) {
-        if !self.lease.get().holds(lease_now_ns()) {
-            self.images.await_home();
-        }
         self.sandbox.destroy();
         self.fetcher.abandon();
         self.inputs.supply.abandon();
@@ -186,7 +188,7 @@ impl Session {
     /// Whether what was learnt under these leases is still true, as far as home could have said.
     pub fn may_rely_on(&self, leases: &[CacheLease]) -> bool {
         let cache = self.cache.borrow();
-        cache.is_current() && cache.stand(leases) && self.lease.get().holds(lease_now_ns())
+        cache.is_current() && cache.stand(leases) && self.has_lease()
     }
 
     /// Opens a copy of one of home's files in the sandbox.
@@ -263,16 +265,12 @@ impl Session {
         self.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
     }
 
-    async fn keep_lease(&self) -> anyhow::Result<()> {
-        // Home will replay the bodies elsewhere. If this node is paused meanwhile, they must not be released again.
+    async fn keep_lease(&self, bytes: &Resumable) -> anyhow::Result<()> {
         // Home's own runner is paused together with its keeper, and may hold the only copy of an image.
         let is_at_home = self.runner.spec.home == self.runner.spec.node.node;
-        let timer = (self.is_logged && !is_at_home).then(KillTimer::new).transpose()?;
         loop {
             let asked_ns = lease_now_ns();
-            let end_ns = (!self.is_lapsed()).then(|| self.overdue_ns());
-            timer.iter().try_for_each(|timer| timer.set(end_ns))?;
-            if self.lease.get().is_abandoned(asked_ns) && !is_at_home {
+            if self.lease.get().is_abandoned(asked_ns, self.is_logged) && !is_at_home {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }
             self.check_lease();
@@ -285,7 +283,7 @@ impl Session {
             for epoch in roam_faults::byzantine::usurped_epochs() {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
-            self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get() });
+            self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get(), received: bytes.received() });
             self.cache.borrow_mut().newly_passed().inspect(|passed| self.outbox.send(ToHome::Passed(*passed)));
             let reports = self.reports();
             if !reports.is_empty() && !self.is_lapsed() {
@@ -311,7 +309,7 @@ impl Session {
         slots.values().filter_map(report).collect()
     }
 
-    fn check_lease(&self) {
+    pub fn check_lease(&self) {
         let lapsed = !self.lease.get().holds(lease_now_ns());
         if self.lapsed.replace(lapsed) != lapsed {
             self.clock.set_unread(lapsed);

@@ -224,9 +224,10 @@ fn keeper_of(history: &History, process: &Process) -> Option<u64> {
     })
 }
 
-/// A body that was silent for over 10 s, while its home was awake, has been given up and cannot write again.
+/// A body that was silent for over 10 s, while its home was awake, has been given up and cannot write again, unless it may rejoin.
 fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
     let long = history.blows().filter(|blow| is_final(history, process, blow) && was_survived(history, process, blow));
+    let long = long.filter(|blow| !recovery::may_rejoin(history, process, blow));
     long.filter(|blow| matches!(blow.fault, Fault::Pause(_) | Fault::Partition { .. })).find_map(|blow| {
         let sat_it_out = |body: &&Instance| {
             let others = || process.copies.iter().filter(|other| !std::ptr::eq(*other, *body));

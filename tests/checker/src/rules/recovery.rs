@@ -2,6 +2,8 @@
 //!
 //! Without the flag, nothing here accuses or excuses anybody.
 
+use std::collections::BTreeSet;
+
 use super::loss::{LIMIT_SECONDS, LOST, is_final, strikes};
 use crate::entry::Entry;
 use crate::history::{History, Instance, Process};
@@ -50,6 +52,17 @@ pub fn was_under_way(history: &History, process: &Process, from: Time, to: Time)
     let hits = |blow| process.bodies().any(|body| strikes(history, process, body, blow));
     history.record.run.recover
         && (was_listed(history, process, from, to) || history.blows().filter(is_recent).any(hits))
+}
+
+/// Whether its body may sit out this pause or cut. The process must be listed as recovering in time, and the fault must be
+/// part of an outage: by then, home has been parted from a second node too.
+pub fn may_rejoin(history: &History, process: &Process, blow: &Blow) -> bool {
+    let home = process.lane.home.node;
+    let deadline = history.deadline(home, blow.struck, LIMIT_SECONDS);
+    let concurrent = || history.blows().filter(|other| other.begun < deadline && blow.begun < other.mended);
+    let nodes = BTreeSet::from_iter(history.record.scans.keys().map(|boot| boot.node).filter(|node| *node != home));
+    let mut parted = nodes.into_iter().filter(|node| concurrent().any(|other| other.fault.separates(home, *node)));
+    history.record.run.recover && was_listed(history, process, blow.struck, deadline) && parted.nth(1).is_some()
 }
 
 /// Whether a loss that was seen at `seen` came at the end of a replay: the last listing that had the process alive

@@ -42,7 +42,7 @@ impl Process {
             Mail::News(_, News::Died(_)) => Some(None),
             _ => None,
         };
-        while !parent.has_final_status() && !self.record.is_recovering() {
+        while !parent.has_final_status() && !self.record.is_recovering() && !self.record.is_cut_off() {
             if let Some(is_refused) = self.record.inbox.borrow().iter().find_map(verdict) {
                 return is_refused;
             }

@@ -273,7 +273,8 @@ impl Process {
         // A vfork or a native call is over in a moment, and a death needs no explaining.
         let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some()
             || self.threads.are_dying()
-            || self.record.is_recovering();
+            || self.record.is_recovering()
+            || self.record.is_cut_off();
         if asked || is_news && !is_passing {
             let from = self.job.node_of(&self.record);
             self.job.announce(EventKind::Refused, self.pid, Some(from), to, reason.clone());
@@ -287,6 +288,7 @@ impl Process {
     pub fn check_move(&self, to: &NodeId) -> anyhow::Result<NodeId> {
         let from = self.job.node_of(&self.record);
         ensure!(!self.record.is_recovering(), "it is being recovered");
+        ensure!(!self.record.is_cut_off(), Delay(format!("{from} does not answer")));
         // A replay may have left it under home's own runner.
         ensure!(from != *to || self.record.is_away() && to == self.job.home(), "it is on {to} already");
         match self.reason_to_stay() {

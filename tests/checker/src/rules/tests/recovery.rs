@@ -45,6 +45,14 @@ fn a_body_must_not_sit_out_a_cut_even_if_its_process_is_listed_as_recovering() {
     given_up(28.0..36.0, 50).breaks(&[LossSeenInTime]);
 }
 
+#[test]
+fn a_body_may_sit_out_an_outage_if_its_process_is_listed_as_recovering_in_time() {
+    let cut = || Sample::new().strike(Fault::Partition { from: vec![0], to: vec![1, 2], one_way: false }, 20.6, 35.0);
+    listed(cut(), 28.0..36.0).breaks(&[]);
+    listed(cut(), 32.0..36.0).breaks(&[LossSeenInTime]);
+    cut().breaks(&[LossSeenInTime]);
+}
+
 /// The process writes for the last time at 20 s, computes on n1 from scan 21 to scan 25, and is lost at 26 s.
 #[test]
 fn a_crash_elsewhere_does_not_excuse_the_loss_of_a_body_that_ran_through_it() {

@@ -1,0 +1,127 @@
+//! Keeping a link through an outage, for a job that is to be recovered: see `roam_protocol::rejoin`.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use roam_net::frame;
+use roam_net::identity::Identity;
+use roam_net::link::{self, Door, Stream};
+use roam_net::resumable::{Health, Resumable};
+use roam_protocol::lease::RENEWAL_NS;
+use roam_protocol::link::Purpose;
+use roam_protocol::rejoin::{Outage, Wait};
+use roam_protocol::{JobKey, Peer};
+use tokio::time::{sleep, timeout};
+
+const LOOK_PERIOD: Duration = Duration::from_nanos(RENEWAL_NS);
+const ANSWER_LIMIT_BYTES: usize = 16;
+
+/// What all of a job's links know of an outage.
+#[derive(Default)]
+pub struct Outages {
+    /// The site's limit on a wait.
+    longest: Duration,
+    /// As the daemon last told.
+    is_home_cut_off: AtomicBool,
+    /// Each link holds a reference to the first, and to the second while its host is doubted.
+    linked: Arc<()>,
+    doubted: Arc<()>,
+}
+
+/// One link's part in that.
+pub struct Vigil<'a> {
+    outages: &'a Outages,
+    _linked: Arc<()>,
+    doubted: Option<Arc<()>>,
+    /// With the time for which home had been awake when it began.
+    wait: Option<(Duration, Wait)>,
+}
+
+impl Outages {
+    pub fn new(longest: Duration) -> Self {
+        Self { longest, ..Self::default() }
+    }
+
+    pub fn set_cut_off(&self, is_so: bool) {
+        self.is_home_cut_off.store(is_so, Relaxed);
+    }
+
+    pub(super) fn vigil(&self) -> Vigil<'_> {
+        Vigil { outages: self, _linked: self.linked.clone(), doubted: None, wait: None }
+    }
+
+    fn current(&self) -> Option<Outage> {
+        let [doubted, linked] = [&self.doubted, &self.linked].map(|links| Arc::strong_count(links) - 1);
+        Outage::of(self.is_home_cut_off.load(Relaxed), doubted, linked)
+    }
+}
+
+impl Vigil<'_> {
+    /// To be asked at each look at the lease. `is_lost` is the verdict of the lease's timers, and implies that it has run out.
+    pub fn gives_up(&mut self, awake: Duration, is_doubted: bool, is_lost: bool) -> bool {
+        self.doubted = (is_doubted || is_lost).then(|| self.outages.doubted.clone());
+        self.wait = is_lost.then(|| self.wait.unwrap_or((awake, Wait::default())));
+        let Some((since, wait)) = &mut self.wait else { return false };
+        !wait.goes_on(awake - *since, self.outages.current(), self.outages.longest)
+    }
+}
+
+/// Gives a link a new connection whenever the old one has failed, or is silent. That may well come to life again, but TCP can
+/// take minutes to find out.
+pub struct Redialler<'a> {
+    pub identity: &'a Identity,
+    pub key: JobKey,
+    pub peer: &'a Peer,
+    /// That of the link.
+    pub number: u64,
+    pub bytes: &'a Resumable,
+}
+
+impl Redialler<'_> {
+    /// Returns when the link is beyond that.
+    pub async fn run(self, is_doubted: impl Fn() -> bool) -> io::Error {
+        let (mut changes, health) = (self.bytes.health(), self.bytes.health());
+        let is_needed = || *health.borrow() != Health::Connected || is_doubted();
+        // The last connection stays open until the runner has let go of it, which would take its end for that of the link.
+        let (mut attempt, mut old) = (0, None);
+        loop {
+            let _ = timeout(LOOK_PERIOD, changes.wait_for(|health| *health == Health::Reset)).await;
+            let needless = async {
+                while is_needed() {
+                    sleep(LOOK_PERIOD).await;
+                }
+            };
+            let before = *health.borrow();
+            let dialled = tokio::select! {
+                biased;
+                () = needless => continue,
+                dialled = link::dial(self.identity, self.peer, Door::Runner(self.key)) => dialled,
+            };
+            let stream = match (dialled, before) {
+                (Ok(stream), _) => stream,
+                (Err(error), Health::Reset) => return error,
+                (Err(error), Health::TimedOut) if link::hung_up(&error) => return error,
+                (Err(_), _) => continue,
+            };
+            attempt += 1;
+            old = self.bytes.detach(Health::TimedOut).or(old);
+            match self.resume(stream, attempt).await {
+                Ok(()) => old = None,
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => return error,
+                Err(error) => tracing::debug!(node = %self.peer.node, %error, "a link has not been resumed yet"),
+            }
+        }
+    }
+
+    async fn resume(&self, mut stream: Stream, attempt: u64) -> io::Result<()> {
+        link::narrow(&stream).and(link::persist(&stream))?;
+        roam_faults::job_point("redialled").await;
+        let greeting = Purpose::Resume { number: self.number, attempt, received: self.bytes.received() };
+        frame::write(&mut stream, &greeting).await?;
+        let received: Option<u64> = frame::read(&mut stream, ANSWER_LIMIT_BYTES).await?;
+        roam_faults::job_point("resumed").await;
+        self.bytes.attach(stream, received.ok_or(io::ErrorKind::InvalidData)?)
+    }
+}
