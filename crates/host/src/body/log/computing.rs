@@ -6,7 +6,7 @@
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns, resolution_ns};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::replay::{Entries, Entry, Manner};
+use roam_protocol::replay::{Entries, Entry, Manner, Value};
 
 use super::rest::are_at_rest;
 use super::tape::Tape;
@@ -76,7 +76,10 @@ impl Kept {
     pub fn add(&mut self, entry: &Entry) {
         self.add_computing();
         self.unsent.add(entry);
-        if let Entry::Input { tid, .. } = entry {
+        // The cycle counter times a thread's own work, and says nothing of waiting for others.
+        if let Entry::Input { tid, value, .. } = entry
+            && !matches!(value, Value::Cycles(_))
+        {
             self.unsent.turns += u32::from(self.latest_asker.replace(*tid).is_some_and(|before| before != *tid));
         }
     }
