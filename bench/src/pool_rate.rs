@@ -30,7 +30,10 @@ pub fn measure(size: &Size) -> Result<()> {
         for kind in ["pool", "executor", "joblib"] {
             let away = |workers: usize| -> Result<f64> {
                 check_interrupt()?;
-                let job = home.run("", &format!("pool_rate.py {kind} {workers} {TASKS} {TASK_MS} {HOSTS}"));
+                let job = home.run(
+                    if size.recover { "--recover" } else { "" },
+                    &format!("pool_rate.py {kind} {workers} {TASKS} {TASK_MS} {HOSTS}"),
+                );
                 let rate = job.wait_at_most(Duration::from_secs(300)).ok().parse()?;
                 ensure!(home.last_travel().moves == workers as u64, "a worker did not stay away");
                 Ok(rate)

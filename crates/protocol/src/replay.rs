@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::access::Sequel;
 use crate::fscache::CacheLease;
 use crate::image::FileId;
 use crate::link::{Order, Request};
@@ -46,6 +47,8 @@ pub enum Value {
     Usage(Box<Usage>),
     /// A wait for a futex reached its timeout.
     TimedOut,
+    /// A load from this address in shared memory found zero, as the reply just before had told.
+    EmptySemaphore(u64),
     /// A call's result, and what it put into its one buffer.
     Filled {
         result: i64,
@@ -230,6 +233,8 @@ impl Digest {
     pub fn of_request(request: &Request) -> Self {
         match request {
             Request::Packet(packet) => Self::of(&packet.essence()),
+            // Only the runner wants that look, and forgets to after a move.
+            Request::Access(access, None | Some(Sequel::Look(_))) => Self::of(&("access", access)),
             // Which pages are resident may differ in a replay.
             Request::GoHome { reason, is_call, .. } => Self::of(&(reason, is_call)),
             _ => Self::of(request),

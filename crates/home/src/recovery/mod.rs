@@ -219,10 +219,12 @@ impl Reader {
         if let Some(pages) = self.pages.pop_front() {
             return pages.read().context("its memory could not be read");
         }
-        let mut bytes = Vec::new();
-        while (bytes.len() as u64) < PIECE_BYTES
+        let (mut bytes, mut may_end) = (Vec::new(), false);
+        while !(may_end && bytes.len() as u64 >= PIECE_BYTES)
             && let Some(entry) = self.entries.next()?
         {
+            // A `Value::EmptySemaphore` has to come with the reply before it.
+            may_end = !matches!(entry, Entry::Mark | Entry::Computed(_)) || bytes.len() as u64 >= 2 * PIECE_BYTES;
             let entry = match entry {
                 Entry::Mark => Entry::Order(Box::new(self.orders.next()?.context("its host's log is wrong")?)),
                 Entry::Input { tid, key, value: Value::Read { file, offset, len, digest } } => {

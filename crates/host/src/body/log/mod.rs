@@ -87,6 +87,16 @@ impl Log {
         }
     }
 
+    /// Whether a load from this semaphore is to find it empty without a trip: if that `is_known`, or in a replay if it was.
+    pub fn given_emptiness(&mut self, tid: Pid, address: u64, is_known: bool) -> bool {
+        if let Self::Replayed(replay) = self {
+            return replay.take_emptiness(tid, address);
+        } else if is_known {
+            self.add(|| Entry::Input { tid, key: 0, value: Value::EmptySemaphore(address) });
+        }
+        is_known
+    }
+
     /// For a call that the runner has answered from what it knows of home's files.
     pub fn add_answer(&mut self, tid: Pid, notice: &Notice, value: impl FnOnce() -> Value) {
         self.add(|| Entry::Input { tid, key: key_of(notice), value: value() });

@@ -30,10 +30,6 @@ impl Body {
     /// For every request that is about to leave.
     pub(in crate::body) fn follow_semaphores(&mut self, tid: Pid, request: &mut Request, then: &Then) {
         self.semaphores.forget_thread(tid);
-        // A replay could not tell which loads had gone home.
-        if self.log.is_on() {
-            return;
-        }
         let lock = &mut self.held_lock;
         let held = lock.latest.filter(|(holder, _)| *holder == tid && lock.requests_left > 0).map(|(_, at)| at);
         match (request, then, held) {
@@ -65,7 +61,12 @@ impl Body {
     }
 
     /// For a thread that is about to load the value of this semaphore.
-    pub(super) fn knows_empty(&self, tid: Pid, address: u64) -> bool {
+    pub(super) fn knows_empty(&mut self, tid: Pid, address: u64) -> bool {
+        let is_known = self.was_just_empty(tid, address);
+        self.log.given_emptiness(tid, address, is_known)
+    }
+
+    fn was_just_empty(&self, tid: Pid, address: u64) -> bool {
         let HeldLock { latest, asked: Some((asker, events, cpu_ns)), is_empty: true, .. } = self.held_lock else {
             return false;
         };
