@@ -16,6 +16,22 @@ fn wait_for_mark(home: Node, job: &Job, pid: i32) {
     });
 }
 
+/// Its image is the one with which it leaves home.
+fn go_on_n1(lab: &Lab, argument: &str) -> (Job, i32) {
+    let (home, (job, pid)) = (lab.node(0), start(lab, "", argument));
+    home.move_to(pid, "n1");
+    home.write("go", "");
+    wait_for_mark(home, &job, pid);
+    (job, pid)
+}
+
+fn lose_for_good(lab: &Lab, job: &Job, pid: i32, effect: &str) {
+    kill_body(lab, pid);
+    wait_until("its end", PATIENCE, || !job.is_running() || !events(lab.node(0), "recovered").is_empty());
+    assert!(!job.is_running(), "it was recovered after {effect}");
+    assert_eq!(job.wait().signal(), Some(SIGPWR), "after {effect}");
+}
+
 fn lose_and_rewind(lab: &Lab, job: &Job, pid: i32) {
     let home = lab.node(0);
     let before = events(home, "recovered").len();
@@ -35,10 +51,7 @@ fn finish(home: Node, job: &Job) {
 #[test]
 fn home_puts_back_positions_descriptors_pipes_masks_signals_and_threads() {
     let lab = Lab::builder(3).cpus(2).up();
-    let (home, (job, pid)) = (lab.node(0), start(&lab, "", ""));
-    home.move_to(pid, "n1");
-    home.write("go", "");
-    wait_for_mark(home, &job, pid);
+    let (home, (job, pid)) = (lab.node(0), go_on_n1(&lab, ""));
     let threads = || home.shell(&format!("ls /proc/{pid}/task")).ok().lines().count();
     let before = threads();
     (0..2).for_each(|_| lose_and_rewind(&lab, &job, pid));
@@ -51,15 +64,31 @@ fn home_puts_back_positions_descriptors_pipes_masks_signals_and_threads() {
 fn no_process_is_rewound_past_an_effect() {
     let lab = Lab::builder(3).cpus(2).up();
     for effect in ["write", "shared-position", "close", "edge", "store", "read-into-shared", "signal"] {
-        let (home, (job, pid)) = (lab.node(0), start(&lab, "", effect));
-        home.move_to(pid, "n1");
-        home.write("go", "");
-        wait_for_mark(home, &job, pid);
-        kill_body(&lab, pid);
-        wait_until("its end", PATIENCE, || !job.is_running() || !events(home, "recovered").is_empty());
-        assert!(!job.is_running(), "it was recovered after its {effect}");
-        assert_eq!(job.wait().signal(), Some(SIGPWR), "after its {effect}");
+        let (job, pid) = go_on_n1(&lab, effect);
+        lose_for_good(&lab, &job, pid, effect);
     }
+}
+
+#[test]
+fn a_jvms_counters_are_put_back_unless_somebody_has_looked() {
+    let lab = Lab::builder(3).cpus(2).up();
+    let (home, (job, pid)) = (lab.node(0), go_on_n1(&lab, "counters"));
+    home.shell(&format!("cksum /tmp/hsperfdata_racer/{pid}")).ok();
+    lose_for_good(&lab, &job, pid, "a read of its counters");
+
+    let (job, pid) = start(&lab, "", "counters");
+    let map = format!("f = open('/tmp/hsperfdata_racer/{pid}'); m = mmap.mmap(f.fileno(), 0, prot=1)");
+    let watcher = home.spawn(&format!("python3 -uc \"import mmap; {map}; print(m[0]); input()\""));
+    watcher.next_line();
+    home.move_to(pid, "n1");
+    home.write("go", "");
+    wait_for_mark(home, &job, pid);
+    lose_for_good(&lab, &job, pid, "a mapping of its counters");
+    watcher.send("\n");
+
+    let (job, pid) = go_on_n1(&lab, "counters");
+    lose_and_rewind(&lab, &job, pid);
+    finish(home, &job);
 }
 
 #[test]

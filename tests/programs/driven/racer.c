@@ -48,6 +48,20 @@ static bool is_nudge_pending(void) {
     return sigismember(&pending, SIGURG);
 }
 
+// As a JVM does.
+static long *map_counters(void) {
+    char path[64];
+    mkdir("/tmp/hsperfdata_racer", 0755);
+    sprintf(path, "/tmp/hsperfdata_racer/%d", getpid());
+    int fd = OK(open(path, O_RDWR | O_CREAT | O_TRUNC, 0600));
+    OK(ftruncate(fd, PAGE));
+    long *counters = OK(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, fd, 0));
+    OK(close(fd));
+    // No later look could be told from this one if both fell into one tick.
+    sleep_for(30 * MS);
+    return counters;
+}
+
 // Each fails if it is made a second time.
 static void have_effect(const char *effect) {
     struct epoll_event event;
@@ -55,7 +69,7 @@ static void have_effect(const char *effect) {
     if (!strcmp(effect, "shared-position")) expect(shared_file, "abc");
     if (!strcmp(effect, "close")) OK(close(shared_file)), OK(open("own", O_RDONLY));
     if (!strcmp(effect, "edge")) EQ(epoll_wait(edges, &event, 1, 0), 1);
-    if (!strcmp(effect, "store")) EQ(++*shared_word, 1);
+    if (!strcmp(effect, "store") || !strcmp(effect, "counters")) EQ(++*shared_word, 1);
     if (!strcmp(effect, "read-into-shared")) EQ(*shared_word, 0), EQ(pread(own_file, shared_word, 1, 0), 1);
     if (!strcmp(effect, "signal")) change_mask(SIG_UNBLOCK, SIGUSR1), EQ(handled, 1);
 }
@@ -67,6 +81,7 @@ int main(int count, char **arguments) {
     counter = OK(eventfd(0, 0)), levels = poll_of(own_pipe[0], EPOLLIN), edges = poll_of(own_pipe[1], EPOLLOUT | EPOLLET);
     while (OK(dup(shared_file)) < MARK - 1) {}
     shared_word = OK(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    if (!strcmp(effect, "counters")) shared_word = map_counters();
     handle(SIGURG, count_signal, 0), change_mask(SIG_BLOCK, SIGURG), OK(raise(SIGURG));
     handle(SIGUSR1, count_signal, 0), change_mask(SIG_BLOCK, SIGUSR1), OK(kill(getpid(), SIGUSR1));
     pthread_t reader = start(read_input), racers[2];
@@ -74,7 +89,8 @@ int main(int count, char **arguments) {
     for (int i = 0; i < racer_count; i++) racers[i] = start(race);
     dprintf(STDOUT_FILENO, "ready %d\n", getpid());
 
-    await("go");
+    // Twice, so that the log has such a call wherever the first was when the image was taken.
+    await("go"), await("go");
     have_effect(effect);
     CHECK(is_blocked(SIGURG) && is_nudge_pending());
     int handled_before = handled;

@@ -97,8 +97,10 @@ impl Schedule {
 impl Start {
     /// When threads that race are due an image.
     fn early_image_at(&self) -> Option<Instant> {
-        let quiet_at = self.log.effects().at_risk_since()?.max(self.schedule.last_tried) + QUIET;
-        Some(quiet_at).max(self.schedule.paid_at.checked_sub(EARLY_ADVANCE))
+        let Schedule { last_tried, paid_at, .. } = self.schedule;
+        // The more images have lately been in vain, the longer a pause is waited for.
+        let quiet = QUIET + (paid_at - last_tried).min(EARLY_ADVANCE) / 200;
+        Some(self.log.effects().at_risk_since()?.max(last_tried) + quiet).max(paid_at.checked_sub(EARLY_ADVANCE))
     }
 }
 

@@ -71,10 +71,8 @@ impl Descriptors {
             let kind = match file_type(process, number)? {
                 _ if name == "anon_inode:[eventpoll]" && has_only_levels(&text) => Kind::LevelPoll,
                 _ if !shared.include(&name) && is_empty() => Kind::OwnChannel,
-                _ if !name.starts_with('/') => Kind::Other,
-                FileType::RegularFile if unshared.contains(&number) && !is_made_up => {
-                    Kind::OwnFile(info.number("pos", 10))
-                }
+                _ if !name.starts_with('/') || is_made_up => Kind::Other,
+                FileType::RegularFile if unshared.contains(&number) => Kind::OwnFile(info.number("pos", 10)),
                 FileType::RegularFile => Kind::File,
                 _ => Kind::Other,
             };
@@ -117,7 +115,10 @@ impl Descriptors {
 
 /// Whether opening and reading it is nothing to anybody else, as it would be for a named pipe or a device.
 pub fn is_plain(process: &Task, number: i32) -> bool {
+    // These give each line only once.
+    const STREAMS: [&str; 3] = ["/proc/kmsg", "/sys/kernel/tracing/", "/sys/kernel/debug/"];
     matches!(file_type(process, number), Some(FileType::RegularFile | FileType::Directory))
+        && name(process, number).is_ok_and(|name| !STREAMS.iter().any(|start| name.starts_with(start)))
 }
 
 fn file_type(process: &Task, number: i32) -> Option<FileType> {

@@ -8,14 +8,20 @@ use std::io;
 use std::ops::Range;
 
 use roam_os::maps::{self, Region};
+use roam_os::procfs;
+use roam_os::task::{cached_status, path_of};
 use roam_os::tracee::Tracee;
-use rustix::fs::{StatVfsMountFlags, fstat, fstatvfs};
+use rustix::fs::{
+    AtFlags, CWD, StatVfsMountFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, fstat, fstatvfs, utimensat,
+};
 
 use crate::files::Files;
 use crate::files::mapped::Mapped;
 
 /// The JVM's own limit.
 const MOST_BYTES: u64 = 2 << 20;
+/// File systems that keep the time of access themselves, and have no server to wait for.
+const LOCAL_KINDS: [&str; 4] = ["tmpfs", "ext4", "xfs", "btrfs"];
 
 pub struct JvmCounters {
     file: Mapped,
@@ -33,12 +39,16 @@ impl JvmCounters {
         };
         let region = maps::list(leader.live_tid().ok()?).ok()?.into_iter().find(is_it)?;
         let (file, len) = (files.behind(leader, &region).ok()?, region.range.end - region.range.start);
-        (len <= MOST_BYTES && file.server.is_local()).then_some(())?;
+        let id = cached_status(&file.place, "").ok()?.stx_mnt_id;
+        let mount = procfs::mounts(leader.tid()).ok()?.find(|mount| mount.id == id)?;
+        (len <= MOST_BYTES && LOCAL_KINDS.contains(&mount.kind.as_str())).then_some(())?;
+        // By default Linux notes only the first access after a change, and stores need not count as one.
+        let [last_access, last_modification] = [UTIME_OMIT, UTIME_NOW].map(|tv_nsec| Timespec { tv_sec: 0, tv_nsec });
+        utimensat(CWD, path_of(&file.place), &Timestamps { last_access, last_modification }, AtFlags::empty()).ok()?;
         let (status, flags) = (fstat(&file.place).ok()?, fstatvfs(&file.place).ok()?.f_flag);
         let accessed = (status.st_atime, status.st_atime_nsec);
-        // By default, Linux notes only the first access after a change.
         let is_noted =
-            accessed <= (status.st_ctime, status.st_ctime_nsec) && !flags.contains(StatVfsMountFlags::NOATIME);
+            accessed < (status.st_ctime, status.st_ctime_nsec) && !flags.contains(StatVfsMountFlags::NOATIME);
         let bytes = leader.read(region.range.start, len as usize).ok()?;
         Some(Self { file, range: region.range, bytes, accessed }).filter(|it| is_noted && it.are_unseen(leader))
     }
