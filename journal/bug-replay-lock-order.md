@@ -1,5 +1,7 @@
 # Threads that race for a lock, as Open MPI's do at its start, can cost the recovery (**open**)
 
+[Rewinding](cause-racing-threads.md) cures such races where they have had no effect. This one prints its outcome, and stays open.
+
 ## How it showed
 About one replay in twenty of an Open MPI program's start ends by SIGPWR. No answer is wrong, and the first later image ends the risk.
 

@@ -43,7 +43,7 @@ After 2 ms of computing the load goes home in any case.
 ## Where it is slower
 | | trips under the lock | why |
 |---|---|---|
-| `--recover` | 4 | a replay could not tell which loads had gone home |
+| `--recover` | 4 | a replay could not tell which loads had gone home. [Now 3](cost-of-recovery.md) |
 | a worker with several threads | 4 | another thread could cancel the waiter after home had taken the semaphore for it |
 | joblib | 6 | it also polls, and looks at and posts a second semaphore |
 
