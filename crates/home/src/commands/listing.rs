@@ -12,7 +12,6 @@ use crate::record::Record;
 
 /// So many take some 20 ms. The rows of a larger job are made by other threads than the tracing one.
 const FEW_ROWS: usize = 1000;
-const THREADS: usize = 4;
 
 pub async fn rows(job: &Arc<Job>) -> Option<Vec<ProcessRow>> {
     let records = job.processes.all();
@@ -23,7 +22,8 @@ pub async fn rows(job: &Arc<Job>) -> Option<Vec<ProcessRow>> {
     let mut rows = if records.len() <= FEW_ROWS {
         work_for(&records)()
     } else {
-        let parts = records.chunks(records.len().div_ceil(THREADS)).map(|part| spawn_blocking(work_for(part)));
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let parts = records.chunks(records.len().div_ceil(threads)).map(|part| spawn_blocking(work_for(part)));
         futures_util::future::try_join_all(parts).await.ok()?.concat()
     };
     ProcessRow::shorten_commands(&mut rows);
