@@ -104,7 +104,8 @@ pub enum Write {
 pub struct Batch {
     /// For writer threads. Each has to be followed by `finish_write`.
     pub writes: Vec<(Arc<Duplicate>, Epoch, Call)>,
-    posted: Vec<Epoch>,
+    /// Their deputies have a call, and will not ring for it before `stop_polling`.
+    pub posted: Vec<Epoch>,
 }
 
 impl DirectCalls {
@@ -236,15 +237,14 @@ impl DirectCalls {
         None
     }
 
-    /// Sees to it that the calls which it has given to deputies are heard of.
-    pub fn end_batch(&self, batch: &mut Batch) {
-        let posted = mem::take(&mut batch.posted);
-        if posted.len() >= POLLED_FROM {
-            self.polled.lock().extend(posted);
-            self.has_polled.notify_one();
-        } else if !posted.is_empty() {
-            self.stop_polling(posted);
+    /// For the calls that a batch has given to deputies. Gives them back if there are only a few.
+    pub fn poll_if_many(&self, posted: Vec<Epoch>) -> Option<Vec<Epoch>> {
+        if posted.len() < POLLED_FROM {
+            return Some(posted).filter(|posted| !posted.is_empty());
         }
+        self.polled.lock().extend(posted);
+        self.has_polled.notify_one();
+        None
     }
 
     /// Answers the calls that deputies finish, for ever.
@@ -263,7 +263,8 @@ impl DirectCalls {
         }
     }
 
-    fn stop_polling(&self, epochs: Vec<Epoch>) {
+    /// Has their finished calls answered, and the others rung for.
+    pub fn stop_polling(&self, epochs: Vec<Epoch>) {
         for epoch in epochs {
             if self.with_loan(epoch, |loan| loan.stop_polling()) == Some(true) {
                 self.note_finished(epoch);

@@ -265,9 +265,7 @@ impl Recipient for Connection {
     }
 
     fn batch_ended(&self) -> io::Result<()> {
-        let mut batch = self.batch.lock();
-        self.passes.add(&self.host, &mut batch.writes);
-        self.host.direct.end_batch(&mut batch);
+        self.passes.add(&self.host, &mut self.batch.lock());
         if self.is_flooded.load(Relaxed) { Err(QuotaExceeded.into()) } else { Ok(()) }
     }
 }
