@@ -57,7 +57,7 @@ impl Rush {
     }
 
     fn is_on(&self, now: Instant) -> bool {
-        self.until.is_some_and(|until| now < until)
+        crate::calls::direct::knob(1) > 0 && self.until.is_some_and(|until| now < until)
     }
 }
 
@@ -68,17 +68,23 @@ struct Write {
 }
 
 impl Passes {
-    pub fn add(&self, host: &Arc<Host>, Batch { writes, posted }: &mut Batch) {
+    pub fn add(&self, host: &Arc<Host>, Batch { writes, posted, holds_lock }: &mut Batch) {
         let (now, posted, mut rush) = (Instant::now(), mem::take(posted), self.rush.lock());
         writes.iter().map(|(_, epoch, _)| epoch).chain(&posted).for_each(|caller| rush.note_call(*caller, now));
         let is_rush = rush.is_on(now);
         drop(rush);
+        let holds_lock = mem::take(holds_lock);
         match host.direct.poll_if_many(posted) {
             Some(posted) if is_rush => {
                 self.posted.lock().push((host.clone(), posted));
                 self.has_work.notify_one();
             }
-            Some(posted) => host.direct.stop_polling(posted),
+            Some(posted) => {
+                if holds_lock {
+                    host.direct.spin_for_result(posted[0]);
+                }
+                host.direct.stop_polling(posted)
+            }
             None => {}
         }
         if writes.is_empty() {
@@ -100,7 +106,7 @@ impl Passes {
             let posted = mem::take(&mut *self.posted.lock());
             if (has_writes || !posted.is_empty()) && self.rush.lock().is_on(Instant::now()) {
                 // No timer of the runtime's is this fine.
-                std::thread::sleep(REST);
+                std::thread::sleep(REST * crate::calls::direct::knob(1) as u32 / 150);
             }
             posted.into_iter().for_each(|(host, epochs)| host.direct.stop_polling(epochs));
             mem::swap(&mut done, &mut self.done.lock());
