@@ -13,14 +13,13 @@
 use std::collections::HashMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roam_abi::table;
 use roam_faults::Bug;
 use roam_net::channel::Outbox;
 use roam_os::tracee::Wakeup;
-use roam_protocol::access::Sequel;
 use roam_protocol::link::{Call, Order, Outcome, Request, ToHost};
 use roam_protocol::marshal::{Outputs, Packet};
 use roam_protocol::usage::Usage;
@@ -105,10 +104,7 @@ pub enum Write {
 pub struct Batch {
     /// For writer threads. Each has to be followed by `finish_write`.
     pub writes: Vec<(Arc<Duplicate>, Epoch, Call)>,
-    /// Their deputies have a call, and will not ring for it before `stop_polling`.
-    pub posted: Vec<Epoch>,
-    /// One of its calls is made under a semaphore.
-    pub holds_lock: bool,
+    posted: Vec<Epoch>,
 }
 
 impl DirectCalls {
@@ -210,10 +206,6 @@ impl DirectCalls {
         let Some((at, loan)) = loan.as_mut().and_then(|loan| Some((loan.thread_for(&call)?, loan))) else {
             return Some(call);
         };
-        batch.holds_lock |= matches!(
-            call.request,
-            Request::Packet(Packet { sequel: Some(Sequel::Look(_)), .. }) | Request::Access(_, Some(Sequel::Look(_)))
-        );
         let packet = match &call.request {
             Request::Packet(packet) => packet,
             Request::Access(access, sequel) if loan.accesses_left > 0 => {
@@ -244,14 +236,15 @@ impl DirectCalls {
         None
     }
 
-    /// For the calls that a batch has given to deputies. Gives them back if there are only a few.
-    pub fn poll_if_many(&self, posted: Vec<Epoch>) -> Option<Vec<Epoch>> {
-        if posted.len() < POLLED_FROM {
-            return Some(posted).filter(|posted| !posted.is_empty());
+    /// Sees to it that the calls which it has given to deputies are heard of.
+    pub fn end_batch(&self, batch: &mut Batch) {
+        let posted = mem::take(&mut batch.posted);
+        if posted.len() >= POLLED_FROM {
+            self.polled.lock().extend(posted);
+            self.has_polled.notify_one();
+        } else if !posted.is_empty() {
+            self.stop_polling(posted);
         }
-        self.polled.lock().extend(posted);
-        self.has_polled.notify_one();
-        None
     }
 
     /// Answers the calls that deputies finish, for ever.
@@ -270,16 +263,7 @@ impl DirectCalls {
         }
     }
 
-    /// All who share the lock wait for this call, and its doorbell would have to wake two threads in turn.
-    pub fn spin_for_result(&self, epoch: Epoch) {
-        let end = Instant::now() + Duration::from_micros(knob(0));
-        while self.with_loan(epoch, |loan| loan.has_result()) == Some(false) && Instant::now() < end {
-            std::hint::spin_loop();
-        }
-    }
-
-    /// Has their finished calls answered, and the others rung for.
-    pub fn stop_polling(&self, epochs: Vec<Epoch>) {
+    fn stop_polling(&self, epochs: Vec<Epoch>) {
         for epoch in epochs {
             if self.with_loan(epoch, |loan| loan.stop_polling()) == Some(true) {
                 self.note_finished(epoch);
@@ -333,23 +317,6 @@ impl DirectCalls {
     }
 }
 
-pub fn knob(at: usize) -> u64 {
-    static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("ROAM_LOG")
-            .unwrap()
-            .split("knob_")
-            .nth(1)
-            .unwrap()
-            .split('=')
-            .next()
-            .unwrap()
-            .split('_')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    });
-    K[at]
-}
-
 fn reply(tid: Pid, sequence: u64, result: i64, outputs: Outputs) -> Order {
     Order::Reply { tid, sequence, outcome: Outcome::Done { result, outputs }, signals: Vec::new() }
 }
@@ -374,10 +341,6 @@ impl Loan {
     /// Returns true if a call has finished already.
     fn stop_polling(&self) -> bool {
         self.threads.iter().for_each(|thread| thread.slot.mailbox.set_polled(false));
-        self.has_result()
-    }
-
-    fn has_result(&self) -> bool {
         self.threads.iter().any(|thread| thread.slot.result().is_some())
     }
 

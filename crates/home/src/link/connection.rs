@@ -265,7 +265,9 @@ impl Recipient for Connection {
     }
 
     fn batch_ended(&self) -> io::Result<()> {
-        self.passes.add(&self.host, &mut self.batch.lock());
+        let mut batch = self.batch.lock();
+        self.passes.add(&self.host, &mut batch.writes);
+        self.host.direct.end_batch(&mut batch);
         if self.is_flooded.load(Relaxed) { Err(QuotaExceeded.into()) } else { Ok(()) }
     }
 }
