@@ -28,8 +28,12 @@ static long now(void) {
     return last = time.tv_sec * SECOND + time.tv_nsec;
 }
 
-static void sleep_until(long time) {
-    if (now() < time) clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){time / SECOND, time % SECOND}, NULL);
+// In pieces, since a long sleep would be a further call for home.
+static void sleep_until(long end) {
+    for (long time; (time = now()) < end;) {
+        time = end < time + 90 * MS ? end : time + 90 * MS;
+        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){time / SECOND, time % SECOND}, NULL);
+    }
 }
 
 static int open_log(long child, int flags) {
