@@ -407,7 +407,7 @@ impl Loan {
         if result > 0 && packet.as_write().is_some() {
             slot.written.note(args[0] as i32, || None);
         }
-        self.tally.by_deputy += 1;
+        self.tally.add_finished(packet.nr());
         Some((sequence, slot.gather(&packet, result, None)))
     }
 

@@ -81,14 +81,14 @@ impl Record {
 
     /// The reads and writes that were made at home, by the process, its deputy or a writer thread, their bytes, and the reads alone.
     fn io(&self) -> (u64, u64, u64) {
-        let (is_away, by_deputy) = (self.is_away(), self.calls().by_deputy);
-        let known = self.sampler.kernel_io.get().filter(|(then, _)| is_away && *then == by_deputy);
+        let (is_away, with_io) = (self.is_away(), self.calls().with_io);
+        let known = self.sampler.kernel_io.get().filter(|(then, _)| is_away && *then == with_io);
         let counts @ [reads, writes, bytes] = known.map(|(_, counts)| counts).unwrap_or_else(|| {
             let io = Fields::of(self.pid.0, "io").ok();
             let count = |key| io.as_ref().map_or(0, |io| io.number(key, 10));
             [count("syscr"), count("syscw"), count("rchar") + count("wchar")]
         });
-        self.sampler.kernel_io.set(is_away.then_some((by_deputy, counts)));
+        self.sampler.kernel_io.set(is_away.then_some((with_io, counts)));
         let (unseen, away) = (self.used_away.get() + self.written_directly(), self.away());
         let mut reading = self.reading.borrow_mut();
         let calls = reading.weigh(self.pid, reads, is_away, &away).saturating_add(writes);

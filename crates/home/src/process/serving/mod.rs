@@ -241,7 +241,7 @@ impl Process {
         // What was gathered from a dying deputy may be incomplete, and the body must not act on it.
         tracee.live_tid()?;
         self.note_write(tid, &packet, result);
-        self.count(|tally| tally.by_deputy += 1);
+        self.count(|tally| tally.add_finished(packet.nr()));
         let mut outcome = Outcome::Done { result, outputs };
         match packet.nr() as i64 {
             _ if is_error(result) => {}
