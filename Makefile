@@ -19,7 +19,7 @@ JOBS ?= 1
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
+.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-planted-bugs check-saturation check-stress check-random check-physics fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -94,6 +94,11 @@ check-stress: packages tools build
 check-random: packages tools build
 	RANDOM_SECONDS=$(SECONDS) cargo nextest run --release --locked --package roam-tests --test-threads 10 \
 		--ignore-default-filter --success-output final random_calls::new_seeds::$(ONLY)
+
+# Julia, PyTorch, JAX, ROOT and Apptainer from conda-forge, or ONLY some. It wants micromamba, 3 GB in /opt, and about ten minutes.
+check-physics: build
+	@scripts/install-missing lab cases
+	tests/physics/run $(ONLY)
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build faulty
