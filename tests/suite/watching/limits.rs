@@ -60,7 +60,7 @@ fn it_tells_too_few_processes_from_a_full_cluster_a_share_and_pins() {
 fn it_tells_waiting_for_round_trips_from_waiting_for_the_link() {
     let lab = Lab::builder(2).link("100mbit").delay("2ms").up();
     let home = lab.node(0);
-    for (size, limit) in [("1", "round-trips"), ("256K", "home-link")] {
+    for (size, limit) in [("1", "round-trips"), ("256K", "home-link"), ("2M", "home-link")] {
         let job = start(home, "--on n1", 2, &format!("dd if=/dev/urandom bs={size}"));
         comes_to(home, limit, "");
         end(home, job);

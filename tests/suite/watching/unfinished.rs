@@ -5,11 +5,13 @@ use roam_tests::{Job, Lab, Node, PATIENCE, wait_for, wait_until};
 use super::{ALICE, MALLORY};
 use crate::membership::restart_daemon;
 
-/// Returns once one of its children has ended, and that is on the disk.
+/// Returns once one of its children has ended, and the rest are on the disk.
 fn start(home: Node, number: u32) -> Job {
-    let script = format!("cd /tmp; sleep 100{number} & sleep 200{number} & sleep 0.5; exec sleep 300{number}");
+    let script = format!("cd /tmp; sleep 0.5; sleep 100{number} & sleep 200{number} & exec sleep 300{number}");
     let job = home.command_as(ALICE, &["roam", "run", "sh", "-c", &script]).spawn();
-    let is_recorded = format!(r#"grep -q '"sleep 300{number}"' /var/lib/roam/rolls/{number}"#);
+    let is_recorded = format!(
+        r#"for i in 1 2 3; do grep -q "\"sleep ${{i}}00{number}\"" /var/lib/roam/rolls/{number} || exit; done"#
+    );
     wait_until("its roll", PATIENCE, || home.shell(&is_recorded).code == 0);
     job
 }

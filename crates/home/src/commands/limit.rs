@@ -47,6 +47,8 @@ struct Reading {
     body: Option<(Epoch, Report)>,
     cpu_ns: u64,
     runnable: u32,
+    /// It sleeps on its host, and not because its deputy does. Its call may be on the way.
+    may_be_on_link: bool,
 }
 
 pub async fn find(job: &Arc<Job>, around: Surroundings) -> Option<LimitRow> {
@@ -115,7 +117,9 @@ impl Reading {
             None if doing == Doing::Running => Stat::of_process(record.pid.0).map_or(0, at_home),
             None => 0,
         };
-        Self { doing, body, runnable, cpu_ns: record.cpu_ns(), record }
+        let is_idle = |deputy: BlockedCall| deputy.returns_to != roam_stub::code::served();
+        let may_be_on_link = body.is_some() && runnable == 0 && BlockedCall::of(record.pid).is_some_and(is_idle);
+        Self { doing, body, runnable, may_be_on_link, cpu_ns: record.cpu_ns(), record }
     }
 }
 
@@ -181,6 +185,8 @@ fn account(job: &Job, before: &Moment, after: &Moment, blocked: &HashMap<Pid, f6
         if is_unmeasured || got + lacked + waited >= ASLEEP {
             found.wanting += 1;
             add_lack(&mut found, &now.record, hindrance, lacked, threads);
+        } else if now.may_be_on_link {
+            found.lack.long_waits += 1.0;
         }
     }
     found.lack.waits *= 1.0 - native_waits / f64::max(glanced_waits, ASLEEP);

@@ -41,6 +41,8 @@ pub struct Lack {
     /// These two have their cores on hosts, and wait for home.
     pub waits: f64,
     pub moving: f64,
+    /// Hosts count only short waits. These may be long ones for a full link, or sleep.
+    pub long_waits: f64,
     /// These do not go to an idle core: see `Hindrance`.
     pub core_limit: f64,
     pub pinned: f64,
@@ -63,13 +65,14 @@ impl Findings {
         let (lack, notable) = (&self.lack, NOTABLE.0.max(NOTABLE.1 * self.cores));
         let usable = |cores: f64| cores.min(self.idle_cores);
         let idle_at_home = f64::from(self.home_slots) * (1.0 - self.around.home.cpu);
+        let long_waits = if self.is_bulk() { lack.long_waits } else { 0.0 };
         let causes: [(f64, Wording); 9] = [
             (usable(lack.room), Self::unplaced),
             (usable(lack.threads), Self::threads),
             (usable(lack.starts), Self::starts),
             (usable(lack.callers), Self::callers),
             (usable(lack.saturated), Self::busy_home),
-            (lack.waits + lack.moving + usable(lack.behind_moves), Self::waits),
+            (lack.waits + long_waits + lack.moving + usable(lack.behind_moves), Self::waits),
             (lack.home_memory.min(self.idle_cores + idle_at_home), Self::home_memory),
             (usable(lack.pinned), Self::pinned),
             (lack.core_limit, Self::core_limit),
@@ -85,6 +88,10 @@ impl Findings {
             _ if self.idle_cores >= notable => self.too_few(),
             _ => (Limit::None, "It gets about as many cores as it asks for.".into()),
         }
+    }
+
+    fn is_bulk(&self) -> bool {
+        self.bytes_per_second >= (BULK.0 * self.trips_per_second).max(BULK.1)
     }
 
     fn pinned(&self) -> Verdict {
@@ -114,8 +121,7 @@ impl Findings {
         let busier_way = home.sent_bytes_per_second.max(home.received_bytes_per_second) as f64;
         let is_link_full = home.link_bytes_per_second.is_some_and(|most| busier_way >= FULL * most as f64);
         let is_cpu_full = home.cpu >= FULL && self.keeper_cores >= f64::from(self.home_slots) / 2.0;
-        let is_bulk = self.bytes_per_second >= (BULK.0 * trips).max(BULK.1);
-        if is_link_full || is_bulk && !is_cpu_full {
+        if is_link_full || self.is_bulk() && !is_cpu_full {
             let (own, all) = (self.bytes_per_second / 1e6, busier_way / 1e6);
             let full = if is_link_full { format!(", which is full with {all:.1} MB/s") } else { String::new() };
             let advice = "Have them read, write and start with less data, or start the job on a faster link.";
