@@ -58,4 +58,4 @@ The job's very first start gets 5 MB more, probably because files of up to 256 K
 
 ## An answer overtook a store
 `still-stored-from-outside` failed once. A guest polled for a name with `access`, and then read its private mapping of a file that had just been stored to. The view had answered, and only a deputy's reply looked at mapped files first.
-An entry is now given only if the asker's task has acted on every write so far. Otherwise the call goes home. By reading, an entry that another guest of the same host has fetched can still be used before its own order to pause has come.
+An entry is now given only if the asker's task has acted on every write so far. Otherwise the call goes home. That left entries which a neighbour had fetched, so [all of a host's guests count now](cause-opens-seen-from-outside.md#the-neighbour).

@@ -1,5 +1,7 @@
 # A program's start is made on its host
 
+Since then: [what could be seen from outside the job](cause-opens-seen-from-outside.md) has changed how numbers are learnt and how the deputy catches up, and [the trail](trail.md) fills the view.
+
 ## The problem
 A shell loop of Python scripts did not scale. A start with numpy and scipy cost home 780 ms and 21 MB if it was [made there](heavy-starts.md) and then moved, and 800 ms and 2,416 trips if it was made away.
 A trace showed that only 42 of its 8,918 calls need home. Of its 756 opens, all but those of 130 mapped files leave nothing behind.

@@ -37,6 +37,8 @@ const MOST_SIGHTINGS: usize = 1 << 15;
 const POLL: Duration = Duration::from_millis(20);
 /// Recording slows every call on the machine a little. It ends when the trail has not grown for so long.
 const QUIET: Duration = Duration::from_secs(1);
+/// It waits that long again for each so many steps, up to five times: a heavy start may be waiting for a cold disk.
+const STEPS_FOR_QUIET: usize = 50;
 /// Any program takes a few steps of any other's, for the C library.
 const FOLLOWED_FROM: usize = 4;
 /// The keeper goes so many steps ahead for each that guests have taken.
@@ -120,7 +122,8 @@ impl Trail {
             Some(sighting) if matches!(*sighting, Sighting::By(first) if first != scout) => {
                 *sighting = Sighting::At { index: self.steps.len(), is_taken: false };
                 self.steps.push(step);
-                self.records_until = Some(Instant::now() + QUIET);
+                let times = (1 + self.steps.len() / STEPS_FOR_QUIET).min(5);
+                self.records_until = Some(Instant::now() + QUIET * times as u32);
             }
             None if has_room => _ = self.sightings.insert(step, Sighting::By(scout)),
             _ => {}
