@@ -85,7 +85,7 @@ enum Part {
     Held,
     /// 20,000 processes, 4,800 of them away and calling: listing them, a crash of a host, and their end. --cpus is home's
     Crowd,
-    /// 2,000 processes away under --recover, while home or half of its hosts are cut off. --seconds is the long outages' [60]
+    /// 2,000 processes away under --recover, while home or half of its hosts are cut off. --seconds is home's long outage [60]
     Outages,
     /// Small programs that one home starts, sends away and reaps a second. --cpus is home's, --processes the most at once
     Births,

@@ -10,6 +10,7 @@ use crate::timed::check_interrupt;
 use crate::{Size, machine};
 
 const SHORT: Duration = Duration::from_secs(10);
+const MINUTE: Duration = Duration::from_secs(60);
 /// Each process takes a step a second, so this is the shortest time in which all can show that they are back.
 const WINDOW: Duration = Duration::from_secs(1);
 const FULL_SPEED: f64 = 0.95;
@@ -19,7 +20,7 @@ const ENTRY_BYTES: u64 = 8;
 
 pub fn measure(size: &Size) -> Result<()> {
     let (hosts, count) = (size.nodes.unwrap_or(8), size.processes.unwrap_or(2000));
-    let long = Duration::from_secs_f64(size.seconds.unwrap_or(60.0));
+    let long = size.seconds.map_or(MINUTE, Duration::from_secs_f64);
     let nodes = Vec::from_iter(0..=hosts);
     println!("outages: {count} processes that take a step a second on {hosts} hosts, under --recover; lab");
     for _ in 0..size.runs {
@@ -37,7 +38,7 @@ pub fn measure(size: &Size) -> Result<()> {
             ("home", 1, SHORT, 1),
             ("home", 1, long, 1),
             ("home", 1, SHORT, 3),
-            ("half of the hosts", 1 + hosts / 2, long, 1),
+            ("half of the hosts", 1 + hosts / 2, long.min(MINUTE), 1),
         ];
         for (who, near, length, times) in outages {
             let (before, mut slowest) = (total(home, "recovered"), Duration::ZERO);
