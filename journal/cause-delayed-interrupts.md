@@ -82,7 +82,9 @@ Workers were made to report whether they held a lock as they died, and the keepe
 | the same, after | 0 of 82 |
 | the job of `ctrl-c-hangs-pool` **without roam**, beside those | 5 of 7 |
 
-The last row is a hazard for that case. It ran the job without roam before each round, and broke if that hung twice. So those runs are gone. The rounds under roam are as they were, with one try each.
+`tests/cases/ctrl-c-finds-waiter` shows both ways.
+
+The last row is a hazard for `ctrl-c-hangs-pool`. It ran the job without roam before each round, and broke if that hung twice. So those runs are gone. The rounds under roam are as they were, with one try each.
 
 ## The gap that is left
 The guess was that a native run has it too, since a signal reaches a running thread only with an interrupt. A sender made `kill` and then `sem_post` while its recipient spun on `sem_trywait`, on another core.

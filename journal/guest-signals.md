@@ -91,3 +91,6 @@ It gets 20. In the slower runs one child came 0.6 and 1.7 s after all the others
 `queued-in-crowd` wants 600 handlers in 3 s, on two crowded nodes with a quota. With fewer stops it still ran 29. With the deputy and the body both at a niceness of -20, set by hand, it ran 151 and 172.
 So priority is no cure: each handler still needs a round trip, and turns for the keeper and the runner. A cure has to run queued handlers without a trip between them. Home would send the next signals ahead,
 the runner would use them for as long as handlers make no call, and home would take them from its queue afterwards. That was not built, and the case stays marked.
+
+## Timers on a busy machine
+The 2,000 guests of the table under "Sleeps" kept 84% of their appends at db09240, and 89% and 90% later, while other labs ran. Their eight hosts then used 6.6 cores, and home 2.6 of its four. So that loss is probably queueing on hosts with 250 guests each.

@@ -55,3 +55,18 @@ Since [patches are optional](cause-readable-patches.md), each such call is a tri
 - **The runner goes to each caller's core: dropped**, and kept in the history ("Try having the runner go to each caller's core"). `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` was in use for a lone caller already, and by reading moves the listener only if that sleeps in `poll`.
   With a timeout on each `poll`, a read took 52 µs. With a shared tick it took what it had before. Whether it helps several callers was lost in the noise.
 - **An answer by SIGSYS: not built.** A traced thread stops for that signal, which is dearer than a notification.
+
+## A rest between passes: built, and dropped
+It is in the history ("Let a link thread rest for a moment in each pass of a rush"). While 32 bodies called within 16 ms, a link thread slept for 150 µs in each pass, and then took writers' and deputies' results without being woken.
+
+| one run each | without | with |
+|---|---|---|
+| the small lab: µs of home for an append | 41 to 44 | 31 to 38 |
+| at full size | 52 to 61, from above | 48 to 51 |
+| million calls a second there | 4.7 to 5.0, from above | 5.4 |
+| `signals` at full size, handled a second | 23,400 | 22,600 |
+
+A home that is full has long passes anyway, so the rest helps only one that is not. There it saves half a core, and costs each of 2,000 processes up to 0.2 ms in every 10.
+
+**The lab cannot offer 10 million.** An append and its 49 other calls take about 190 µs of the hosts: 45 parts in runners and 26 in guests, with no function of roam's above 1%. At that cost the target needs 38 cores for hosts, and there are 24.
+Without `--patch-libc` those cores make 0.48 million calls a second, at 44 µs each.

@@ -78,3 +78,9 @@ A read-only mapping of a file that is open for writing still reads `smaps`.
 `a_semaphore_and_a_counter_stay_exact_against_a_native_rival` showed that its process had stayed away by one move and over 8 trips a turn. A turn now takes 5, so it asks for over 5.
 
 **Second reading of that test.** The count only shows that the turns went home one by one, and the single move and the exact counter are still asked for. So it is as strict about answers. Its bar is now a turn's own count, so the next trip that is saved will fail it.
+
+## Spinning for a result: built, and dropped
+A call under the lock wakes the deputy, a doorbell's thread and the link thread in turn. So the link thread spun for up to 200 µs instead ("Try spinning for a call under a lock").
+On the quiet machine a `Pool` did 183 to 192 tasks a second without that, and 181 to 187 with it, in four measurements each. A trace of switches shows about ten threads waking in each trip, for 20 to 130 µs each, two or more of them the lab's wire. None stands out.
+
+With three workers on one core and no delay, a task takes 8 or 9 trips on average, since it waits for about one of its two locks.
