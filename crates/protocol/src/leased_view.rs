@@ -15,6 +15,8 @@ use crate::image::FileId;
 pub const MOST_ENTRIES: usize = 1 << 16;
 /// A host follows if its `Ask::run` is this long.
 pub const FOLLOWS_FROM: u32 = 4;
+/// In the place of an ask's number, for pieces that the host is about to need.
+pub const UNASKED: u64 = 0;
 
 /// A file that the keeper holds open under the name by which it was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ pub struct CacheClient {
     pub(super) rights: Mutex<HashSet<u32>>,
     /// Each ask that has no reply yet holds a reference.
     pub(super) asks: Arc<()>,
+    /// How many it has been given. One task at a time gives it more.
+    pub(super) pieces_of_trail: tokio::sync::Mutex<usize>,
     pub(super) reading: Semaphore,
     fetches: Mutex<VecDeque<(CacheLease, Range<u64>)>>,
     has_fetch: Notify,
@@ -34,9 +36,9 @@ pub struct CacheClient {
 
 impl CacheClient {
     pub fn new(outbox: Outbox<ToHost>) -> Self {
-        let (revocations, passed, rights, asks, fetches, has_fetch) = Default::default();
+        let (revocations, passed, rights, asks, pieces_of_trail, fetches, has_fetch) = Default::default();
         let reading = Semaphore::new(MOST_READS_AT_ONCE);
-        Self { outbox, revocations, passed, rights, asks, reading, fetches, has_fetch }
+        Self { outbox, revocations, passed, rights, asks, pieces_of_trail, reading, fetches, has_fetch }
     }
 
     /// The messages that wait to be sent to it, or to be answered.

@@ -104,13 +104,15 @@ impl FileCache {
         self.add_entry(entry, !is_in_order);
     }
 
-    /// The same for the leases of pieces. The first has an entry that is missing, and so is fetched again if it has been before.
-    pub fn expect_pieces(&mut self, ids: &[FileId], leases: Vec<CacheLease>) -> Vec<Fetched> {
+    /// The same for the leases of pieces. If they were asked for, the first has an entry that is missing, and so is fetched again if it has been before.
+    pub fn expect_pieces(&mut self, ids: &[FileId], leases: Vec<CacheLease>, is_asked: bool) -> Vec<Fetched> {
         self.standing.extend(leases);
         let View { run, pieces, .. } = &mut self.view;
         let is_full = pieces.len() >= MOST_PIECES;
-        pieces.retain(|id, fetched| !fetched.initialized() || !is_full && Some(id) != ids.first());
-        *run = 0;
+        pieces.retain(|id, fetched| !fetched.initialized() || !is_full && Some(id) != ids.first().filter(|_| is_asked));
+        if is_asked {
+            *run = 0;
+        }
         ids.iter().map(|id| pieces.entry(*id).or_default().clone()).collect()
     }
 

@@ -50,6 +50,7 @@ pub struct Session {
     pub clock: Clock,
     pub alarms: Alarms,
     pub cache: RefCell<FileCache>,
+    piece_fetches: Semaphore,
     early_copies: Semaphore,
     /// Whether its bodies keep a log for replay. Their stubs then answer nothing: every clock reading, CPU time and cached
     /// read comes to the runner as a call.
@@ -108,7 +109,8 @@ impl Session {
             clock,
             alarms: Alarms::new()?,
             cache: RefCell::new(cache),
-            early_copies: Semaphore::new(view::EARLY_COPIERS),
+            piece_fetches: Semaphore::new(view::SIDE_BY_SIDE),
+            early_copies: Semaphore::new(view::SIDE_BY_SIDE),
             is_logged,
             patches_libc,
             cpu,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use roam_protocol::image::FileId;
-use roam_protocol::leased_view::{Entry, Fact, Reply, decode_piece};
+use roam_protocol::leased_view::{Entry, Fact, Reply, UNASKED, decode_piece};
 
 use super::Session;
 use crate::transfer::Hint;
@@ -16,8 +16,8 @@ const LARGEST_PIECE_BYTES: u64 = 32 << 20;
 const TINY_PIECE_BYTES: u64 = 16 << 10;
 /// A larger file is fetched only when a body maps it.
 const LARGEST_EARLY_COPY_BYTES: u64 = 64 << 20;
-/// The files of so many pieces are fetched side by side.
-pub const EARLY_COPIERS: usize = 3;
+/// So many pieces are fetched side by side, and the files of as many.
+pub const SIDE_BY_SIDE: usize = 3;
 
 impl Session {
     pub fn on_viewed(self: &Rc<Self>, number: u64, reply: Reply) {
@@ -30,7 +30,7 @@ impl Session {
                 cache.end_ask(number, None);
             }
             Reply::Pieces(ids, leases) => {
-                let (session, pieces) = (self.clone(), cache.expect_pieces(&ids, leases));
+                let (session, pieces) = (self.clone(), cache.expect_pieces(&ids, leases, number != UNASKED));
                 tokio::task::spawn_local(async move {
                     // One at a time, since each may take a new connection to the same feeder.
                     for (fetched, id) in pieces.into_iter().zip(ids) {
@@ -63,6 +63,7 @@ impl Session {
 
     async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {
         ensure!(id.len <= LARGEST_PIECE_BYTES, "it is too large");
+        let _turn = self.piece_fetches.acquire().await;
         let hint = (id.len > TINY_PIECE_BYTES).then_some(Hint::Popular);
         let file = self.fetcher.with_hint(id, hint, self.files.open(&self.fetcher, id)).await?;
         let read = move || {

@@ -17,7 +17,7 @@ use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheLease, LookupContext};
 use roam_protocol::image::{Audience, FileId};
-use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, Query, Reply, Topic, encode_piece};
+use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, Query, Reply, Topic, UNASKED, encode_piece};
 use roam_protocol::link::ToHost;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::task::spawn_blocking;
@@ -78,16 +78,20 @@ impl CacheServer {
         host: &Arc<CacheClient>,
         pid: Option<Pid>,
         ask: Ask,
-        is_up_to_date: impl Fn() -> bool + Send + 'static,
+        is_up_to_date: impl Fn() -> bool + Send + Sync + 'static,
     ) {
         let (server, host, counted) = (self.clone(), host.clone(), host.asks.clone());
         let Some(thread) = self.thread() else { return host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused)) };
         thread.spawn(async move {
-            if let Err(error) = server.reply(&host, pid, &ask, is_up_to_date).await {
+            if let Err(error) = server.reply(&host, pid, &ask, &is_up_to_date).await {
                 tracing::trace!(?ask.query, "not in the view: {error:#}");
                 host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused));
             }
             drop(counted);
+            // A program's first ask is for its context.
+            if let Some(pid) = pid.filter(|_| ask.query.is_none()) {
+                let _ = server.give_trail(&host, (pid, ask.tid), is_up_to_date).await;
+            }
         });
     }
 
@@ -130,9 +134,6 @@ impl CacheServer {
             return self.context_of(host, pid, ask.tid).map(|context| send(Reply::Context(context)));
         };
         ensure!(host.rights.lock().contains(&query.context.rights), "none of its guests has those rights");
-        if self.trail.lock().note_ask(&query.topic, ask.run) {
-            tokio::spawn(self.clone().run_ahead(Asker::of(pid, ask.tid)?, query.context.rights));
-        }
         let known = self.with_view(|entries, leases| entries.find(query, leases).cloned());
         if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
             && let Some(piece) = self.piece_for(slot, ask.run).await
@@ -144,11 +145,8 @@ impl CacheServer {
                     query.context.rights,
                     AHEAD_FOR_EACH * ask.run.min(LONGEST_RUN) as usize,
                 );
-                let pieces = || [&piece].into_iter().chain(&ahead);
-                let standing: Vec<_> =
-                    pieces().flat_map(|it| it.leases.clone()).filter(|lease| leases.stand(&[*lease])).collect();
-                leases.give(&standing, host);
-                send(Reply::Pieces(pieces().filter_map(|piece| piece.id()).collect(), standing));
+                let (ids, standing) = lease_pieces(&[vec![piece.clone()], ahead].concat(), leases, host);
+                send(Reply::Pieces(ids, standing));
                 Some(())
             };
             return self.with_view(give).context("the cache has stopped");
@@ -194,6 +192,32 @@ impl CacheServer {
         Ok(LookupContext { rights, folder: origins.folder_id() })
     }
 
+    /// If the trail is that of the thread's program, gives the host its pieces as they are made.
+    async fn give_trail(
+        self: &Arc<Self>,
+        host: &Arc<CacheClient>,
+        (pid, tid): (Pid, Pid),
+        is_up_to_date: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let (mut given, program) = (host.pieces_of_trail.try_lock()?, Task::of(pid.0)?.read_link("exe")?);
+        ensure!(self.trail.lock().foretells(&program));
+        let rights = self.context_of(host, pid, tid)?.rights;
+        let asker = Asker::of(pid, tid)?;
+        self.trail.lock().needs_forerunner().then(|| tokio::spawn(self.clone().run_ahead(asker, rights)));
+        while let Some((mut pieces, count)) = { self.trail.lock().pieces_after(*given, rights) } {
+            ensure!(pieces.is_empty() || is_up_to_date(), UNTOLD_CHANGE);
+            self.with_view(|_, leases| {
+                pieces.retain(|piece| piece.leases.iter().any(|lease| leases.stand(&[*lease])));
+                let (ids, standing) = (!pieces.is_empty()).then(|| lease_pieces(&pieces, leases, host))?;
+                host.outbox.send(ToHost::Viewed(UNASKED, Reply::Pieces(ids, standing)));
+                Some(())
+            });
+            *given = count;
+            tokio::time::sleep(SCOUTS_POLL).await;
+        }
+        Ok(())
+    }
+
     /// Makes the entries that the trail foretells, and pieces of them.
     async fn run_ahead(self: Arc<Self>, asker: Asker, rights: u32) {
         let context = LookupContext { rights, folder: asker.origins.folder_id() };
@@ -210,7 +234,7 @@ impl CacheServer {
                 tokio::task::yield_now().await;
             }
             for query in queries {
-                self.piece_with(&query).await;
+                self.piece_with(&query).await.inspect(|piece| self.trail.lock().add_piece(rights, piece));
             }
             if has_caught_up {
                 tokio::time::sleep(SCOUTS_POLL).await;
@@ -281,6 +305,18 @@ impl CacheServer {
         };
         piece.blob.get_or_init(make).await.is_some().then_some(piece)
     }
+}
+
+/// Returns their names, and those of their leases that stand.
+fn lease_pieces(
+    pieces: &[Arc<Piece>],
+    leases: &mut CacheLeases,
+    host: &Arc<CacheClient>,
+) -> (Vec<FileId>, Vec<CacheLease>) {
+    let all = pieces.iter().flat_map(|piece| piece.leases.iter().copied());
+    let standing: Vec<_> = all.filter(|lease| leases.stand(&[*lease])).collect();
+    leases.give(&standing, host);
+    (pieces.iter().filter_map(|piece| piece.id()).collect(), standing)
 }
 
 /// With its contents or its listing. This can wait for a disk.

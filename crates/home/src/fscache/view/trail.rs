@@ -1,16 +1,19 @@
 //! The *trail*: what the first processes of a program ask for as they start at home. Their siblings on hosts will ask the same.
 //!
-//! It is only a forecast. The keeper looks its steps up for a guest that has begun to take them, with that guest's rights.
+//! It is only a forecast. The keeper looks its steps up when a guest runs that program, with that guest's rights, and
+//! gives its host all the pieces.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use roam_os::path_calls::{Note, PLACES, Recorder};
 use roam_protocol::Pid;
 use roam_protocol::leased_view::{Subject, Topic, Want};
+
+use super::entries::Piece;
 
 /// With the argument that is their path. `mmap` has none, and its length points nowhere.
 const CALLS: [(i64, usize); 12] = {
@@ -39,10 +42,9 @@ const POLL: Duration = Duration::from_millis(20);
 const QUIET: Duration = Duration::from_secs(1);
 /// It waits that long again for each so many steps, up to five times: a heavy start may be waiting for a cold disk.
 const STEPS_FOR_QUIET: usize = 50;
-/// Any program takes a few steps of any other's, for the C library.
-const FOLLOWED_FROM: usize = 4;
-/// The keeper goes so many steps ahead for each that guests have taken.
-const LEAD_FOR_EACH: usize = 32;
+/// A program that has added fewer steps is served well enough without the trail.
+const LEAST_STEPS: usize = 100;
+const MOST_STEPS: usize = 8192;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Step {
@@ -53,25 +55,25 @@ pub enum Step {
 
 #[derive(Default)]
 pub struct Trail {
-    /// For each program, its latest process and how many have been *scouts*, whose calls are recorded.
-    programs: HashMap<PathBuf, (Pid, usize)>,
+    programs: HashMap<PathBuf, Program>,
+    /// The processes whose calls are being recorded.
     scouts: [i32; PLACES],
     /// While a thread records.
     records_until: Option<Instant>,
-    sightings: HashMap<Step, Sighting>,
+    /// With the one scout that has taken it so far. A step joins the trail when a second does, so a process's own files stay out.
+    sightings: HashMap<Step, Option<i32>>,
     steps: Vec<Step>,
-    /// How many steps guests have asked for, how many have been looked up, and how many should be.
-    taken: usize,
     looked_up: usize,
-    wanted: usize,
+    /// A task is looking the steps up.
     has_forerunner: bool,
+    /// What has come of that, and with whose rights.
+    pieces: Vec<(u32, Weak<Piece>)>,
 }
 
-/// A step joins the trail when a second scout takes it. So a process's own files stay out.
-#[derive(Clone, Copy)]
-enum Sighting {
-    By(i32),
-    At { index: usize, is_taken: bool },
+struct Program {
+    latest: Pid,
+    scouts: Vec<i32>,
+    steps: usize,
 }
 
 impl Trail {
@@ -80,13 +82,13 @@ impl Trail {
         if self.programs.len() >= MOST_PROGRAMS && !self.programs.contains_key(&program) {
             return false;
         }
-        let (latest, count) = self.programs.entry(program).or_insert((pid, 0));
-        let sibling = std::mem::replace(latest, pid);
-        if *count >= SCOUTS_OF_PROGRAM || sibling == pid || !is_alive(sibling) {
+        let program = self.programs.entry(program).or_insert(Program { latest: pid, scouts: Vec::new(), steps: 0 });
+        let sibling = std::mem::replace(&mut program.latest, pid);
+        if program.scouts.len() >= SCOUTS_OF_PROGRAM || sibling == pid || !is_alive(sibling) {
             return false;
         }
-        for scout in [sibling, pid].into_iter().skip((*count > 0).into()) {
-            *count += 1;
+        for scout in [sibling, pid].into_iter().skip(program.scouts.len().min(1)) {
+            program.scouts.push(scout.0);
             self.scouts.rotate_right(1);
             self.scouts[0] = scout.0;
         }
@@ -119,40 +121,51 @@ impl Trail {
     fn sight(&mut self, step: Step, scout: i32) {
         let has_room = self.sightings.len() < MOST_SIGHTINGS;
         match self.sightings.get_mut(&step) {
-            Some(sighting) if matches!(*sighting, Sighting::By(first) if first != scout) => {
-                *sighting = Sighting::At { index: self.steps.len(), is_taken: false };
+            Some(first) if first.is_some_and(|first| first != scout) && self.steps.len() < MOST_STEPS => {
+                *first = None;
+                self.programs.values_mut().filter(|it| it.scouts.contains(&scout)).for_each(|it| it.steps += 1);
                 self.steps.push(step);
                 let times = (1 + self.steps.len() / STEPS_FOR_QUIET).min(5);
                 self.records_until = Some(Instant::now() + QUIET * times as u32);
             }
-            None if has_room => _ = self.sightings.insert(step, Sighting::By(scout)),
+            None if has_room => _ = self.sightings.insert(step, Some(scout)),
             _ => {}
         }
     }
 
-    /// A guest asks for this, with that `Ask::run`. Returns whether the caller is to look up all that `next` gives.
-    pub fn note_ask(&mut self, topic: &Topic, run: u32) -> bool {
-        let Some(Sighting::At { index, is_taken }) = self.sightings.get_mut(&Step::Ask(topic.clone())) else {
-            return false;
-        };
-        self.taken += usize::from(!std::mem::replace(is_taken, true));
-        let taken = self.taken.max(run as usize);
-        if taken >= FOLLOWED_FROM {
-            self.wanted = self.wanted.max(*index + LEAD_FOR_EACH * taken);
-        }
+    pub fn foretells(&self, program: &Path) -> bool {
+        self.programs.get(program).is_some_and(|program| program.steps >= LEAST_STEPS)
+    }
+
+    /// Returns whether the caller is to look up all that `next` gives.
+    pub fn needs_forerunner(&mut self) -> bool {
         self.has_more() && !std::mem::replace(&mut self.has_forerunner, true)
+    }
+
+    pub fn add_piece(&mut self, rights: u32, piece: &Arc<Piece>) {
+        let piece = Arc::downgrade(piece);
+        if !self.pieces.iter().any(|(_, other)| other.ptr_eq(&piece)) {
+            self.pieces.push((rights, piece));
+        }
+    }
+
+    /// Those after the first so many, and how many there are. `None` if there are no more, and none are coming.
+    pub fn pieces_after(&self, count: usize, rights: u32) -> Option<(Vec<Arc<Piece>>, usize)> {
+        let pieces = self.pieces[count..].iter().filter(|(its, _)| *its == rights);
+        (self.has_forerunner || count < self.pieces.len())
+            .then(|| (pieces.filter_map(|(_, piece)| piece.upgrade()).collect(), self.pieces.len()))
     }
 
     /// So many steps at most, and none if the scouts have yet to take them.
     pub fn next(&mut self, most: usize) -> Option<Vec<Step>> {
         self.has_forerunner = self.has_more();
-        let range = self.looked_up..self.steps.len().min(self.wanted).min(self.looked_up + most);
+        let range = self.looked_up..self.steps.len().min(self.looked_up + most);
         self.looked_up = range.end;
         self.has_forerunner.then(|| self.steps[range].to_vec())
     }
 
     fn has_more(&self) -> bool {
-        self.looked_up < self.wanted && (self.looked_up < self.steps.len() || self.records_until.is_some())
+        self.looked_up < self.steps.len() || self.records_until.is_some()
     }
 }
 
@@ -184,13 +197,14 @@ mod tests {
     }
 
     #[test]
-    fn only_what_two_scouts_have_asked_is_looked_up_and_only_for_a_guest_that_follows() {
+    fn only_what_two_scouts_have_asked_is_looked_up_and_only_for_their_program() {
         let mut trail = Trail::default();
-        (0..100).for_each(|number| trail.sight(Step::Ask(topic(number)), 1));
-        (0..60).for_each(|number| trail.sight(Step::Ask(topic(number)), 2));
-        assert!((0..100).all(|_| !trail.note_ask(&topic(0), 0)));
-        assert_eq!((0..60).find(|number| trail.note_ask(&topic(*number), 0)), Some(FOLLOWED_FROM - 1));
-        assert!(!trail.note_ask(&topic(30), 0));
-        assert_eq!(std::iter::from_fn(|| trail.next(50)).map(|steps| steps.len()).collect::<Vec<_>>(), [50, 10]);
+        assert_eq!([1, 2].map(|pid| trail.note_start("python".into(), Pid(pid), |_| true)), [false, true]);
+        (0..200).for_each(|number| trail.sight(Step::Ask(topic(number)), 1));
+        assert!(!trail.foretells("python".as_ref()));
+        (0..110).for_each(|number| trail.sight(Step::Ask(topic(number)), 2));
+        assert!(trail.foretells("python".as_ref()) && !trail.foretells("sh".as_ref()));
+        assert!(trail.needs_forerunner() && !trail.needs_forerunner());
+        assert_eq!(std::iter::from_fn(|| trail.next(100)).map(|steps| steps.len()).collect::<Vec<_>>(), [100, 10]);
     }
 }
