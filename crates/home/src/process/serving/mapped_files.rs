@@ -108,7 +108,7 @@ impl Process {
 
     pub fn recall_if_copies_are_stale(&mut self) {
         let writes = self.job.files.watches.writes();
-        let deputy = self.role.deputy().filter(|_| self.record.is_away());
+        let deputy = self.role.deputy().filter(|_| writes > 0 && self.record.is_away());
         if deputy.is_some_and(|deputy| !ranges::subtract(&deputy.copies.stale(), self.covered()).is_empty()) {
             self.recall_for_copies();
         }
