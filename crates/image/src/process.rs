@@ -16,6 +16,7 @@ const MEMBARRIER_GET_REGISTRATIONS: u64 = 1 << 9;
 const BOUNDS: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
 const HEAP_START: usize = 4;
 const HEAP_END: usize = 5;
+const STACK_START: usize = 6;
 const ARGUMENTS: usize = 7;
 const ARGUMENTS_END: usize = 8;
 const ENVIRONMENT_END: usize = 10;
@@ -69,6 +70,11 @@ impl ArgumentsEnd {
     pub fn put_back(self, state: &mut ProcessState) {
         state.bounds[ARGUMENTS_END] = self.0;
     }
+}
+
+/// Whether a thread with this stack pointer is about to begin its program.
+pub fn is_at_start(state: &ProcessState, rsp: u64) -> bool {
+    rsp == state.bounds[STACK_START]
 }
 
 pub fn heap_start(state: &ProcessState) -> u64 {

@@ -68,6 +68,8 @@ pub enum Deferral {
         /// A bit for each of the lowest numbers that is free.
         free: u64,
     },
+    /// The same just before the first `Order::Run` of a program that has yet to begin, whose loader then needs no trip.
+    RoomFromStart { free: u64 },
     /// It still had them after the `FromCache::RenewRoom` with this time had come.
     StillRoom(u64),
     /// Its limit on descriptors has been lowered.

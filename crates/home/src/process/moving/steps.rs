@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use roam_faults::point;
+use roam_os::task::Task;
+use roam_protocol::deferred::Deferral;
 use roam_protocol::image::Image;
 use roam_protocol::link::{News, Order, Plan, Report, Step, Transfer};
 use roam_protocol::migrate::{Event, Place};
@@ -303,6 +305,15 @@ impl Process {
         self.record.facts.borrow_mut().note_shown(image.usage);
         self.hand_over_descriptors(was_away);
         if let Some(new) = new {
+            // `--shuffle 0` wants calls at which to move it, the loader's among them.
+            if !was_away
+                && !self.placing.shuffles_at_calls()
+                && let [thread] = &image.threads[..]
+                && roam_image::process::is_at_start(&image.state, thread.registers.rsp)
+                && let Ok(task) = Task::of(self.pid.0)
+            {
+                self.offer_room(&task, |free| Deferral::RoomFromStart { free });
+            }
             self.recovery.note_run();
             new.order(Order::Run);
             self.transit().note_thaw();

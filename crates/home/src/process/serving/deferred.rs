@@ -35,9 +35,12 @@ impl Process {
     /// Goes just before the reply to an `open`. A process that only writes files is spared the cost.
     pub fn offer_deferral(&mut self, task: &Task, open: &Packet) {
         let flags = open.args()[if open.nr() == libc::SYS_open as u64 { 1 } else { 2 }];
-        if flags as i32 & libc::O_ACCMODE != libc::O_RDONLY {
-            return;
+        if flags as i32 & libc::O_ACCMODE == libc::O_RDONLY {
+            self.offer_room(task, |free| Deferral::Room { free });
         }
+    }
+
+    pub fn offer_room(&mut self, task: &Task, offer: fn(u64) -> Deferral) {
         let Some((body, deputy)) = self.record.live().map(|body| body.epoch).zip(self.role.deputy_mut()) else {
             return;
         };
@@ -49,7 +52,7 @@ impl Process {
             let taken = task.descriptors().map_or(u64::MAX, |all| {
                 all.take_while(|number| *number < u64::BITS as i32).fold(0, |taken, number| taken | 1 << number)
             });
-            self.order(Order::Deferral(Deferral::Room { free: !taken }));
+            self.order(Order::Deferral(offer(!taken)));
         }
     }
 

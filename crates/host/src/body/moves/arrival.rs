@@ -201,6 +201,7 @@ impl Body {
             runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
         }
         self.apply_limits()?;
+        self.deferring.expect_room();
         self.session.clock.not_before(&image.last_readings);
         Ok(())
     }

@@ -99,6 +99,7 @@ impl Body {
     pub fn on_deferral(&mut self, deferral: Deferral) {
         match deferral {
             Deferral::Room { free } => self.deferring.offer = Some(Numbers::of_free(free)),
+            Deferral::RoomFromStart { free } => self.deferring.numbers = Numbers::of_free(free),
             Deferral::StillRoom(asked_ns) => self.end_renewal(asked_ns.saturating_add(ROOM_LEASE_NS)),
             Deferral::NoRoom => {
                 self.deferring.forget_numbers();
@@ -207,6 +208,11 @@ impl Body {
 }
 
 impl Deferring {
+    /// Before the body tells home that it is ready, after which that may look for room. The lease is of no use without that.
+    pub fn expect_room(&mut self) {
+        self.room_until_ns = monotonic_ns() + ROOM_LEASE_NS;
+    }
+
     /// The descriptor that is open in the queue.
     fn unsent_open(&self) -> Option<i32> {
         self.unseen.filter(|unseen| unseen.queues_left.is_none()).map(|unseen| unseen.descriptor)
