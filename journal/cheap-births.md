@@ -63,3 +63,44 @@ The next step is for a small program's loader to make no call home. After it, an
 - **Letting the loader finish at home.** Its calls are most of the 17 that a small program sends home, and those cost home about 3 ms. But the image would have more files and, by estimate, some 100 kB, of which 1 Gbit/s carries 1,200 a second. Not built.
 - **Reusing segments.** Making one takes 0.15 ms. It is safe because it has no name or descriptor, so a second process cannot be given it.
 - **Knowing a mapped file by the device and inode in `maps`.** It would save 0.03 ms for each mapping, but subvolumes of btrfs share both.
+
+# A second attempt
+
+## The roofline for scripts
+A tracer of twenty lines, one for each of five cores, ran the benchmark's script six at a time on each. It waited in `waitpid`, and did nothing at a stop but read an open's path. Two runs each, on a busy machine:
+
+| ms of a core for each script | |
+|---|---|
+| no tracer | 18.5, 18.9 |
+| stops at births, execs, signals and exits | 23.5, 23.8 |
+| and at the 279 opens | 30.6, 31.0 |
+| the same, with each tracer tied to a core | 34.7, 35.3 |
+| with its tracees tied there too, which they could see | 28.4, 30.1 |
+| with the tracers under `SCHED_BATCH` | 27.8, 31.6 |
+
+So **no tracer that stops at opens reaches 300 a second** where the bare kernel does 470: its limit is about 285. Some 210 of those opens are for the locale `C.UTF-8`, which is a folder of files. A locale from the archive needs one in each command.
+
+Of roam's 55 to 65 ms, 32 to 37 were spent in the commands themselves, against 17 to 21 without it. Six of those are in the stops, four of them for the interrupt by which the ring wakes a tracing thread. One is the brake's, and half of one goes to
+dropping the entries under `/proc` that the keeper has looked at. The rest is spread over all that they do, probably through cold caches.
+
+## The changes
+Whole runs on the busy machine varied by a fifth, so each gain is again from `perf` or a count.
+
+| change | gain alone |
+|---|---|
+| After one open that needed nothing, the tracer itself lets further such opens pass, until any other stop or an interrupt (`os/src/tracee/opens.rs`) | 115 of a script's 350 stops reach a task, and the others take 5 or 6 system calls instead of 11. The tracing threads' part of home's time fell from 29 to 24% |
+| An end wakes the thread that traced the process, and not first the keeper's first | 0.6 ms for a script |
+| A first thread that has made no other is not asked how many there are | 0.3 ms for a script |
+| Limits come from `prlimit` where that is allowed, and not from `/proc` | about 0.15 ms for a birth |
+| A capture uses the `pagemap` and `mem` that are open, and reads `smaps` with less splitting | 0.04 ms |
+| A program that leaves at its exec is told at once which descriptors are free, so its first `open`, `mmap` and `close` are deferred like the rest | three trips, and about 0.6 ms. Not under `--shuffle 0`, which then had too few calls to move at |
+| The keeper of a small job polls for 80 µs before it sleeps, for as long as two polls in three find a stop (`os/src/tracer/vigil.rs`) | 5,000 threads in turn: 2.8 to 3.0 s → 1.7 to 2.1 s, for no more CPU time |
+
+Polling does not count towards the load from which placement judges whether home is saturated.
+A thread costs nine stops, against four at 6ea925e. Four of the new ones are for its `sigprocmask`s, and one is for its exit. All are needed for exact answers.
+
+## What did not work
+- **Polling in a large job**, for 15 or 50 µs: 54 to 64 ms for a script instead of 44 to 55. Its cores are all busy, so the poller keeps its own tracee waiting.
+- **Leaving the ring one record behind while its thread is awake**, so that the kernel sends no interrupt: 116 to 120 scripts a second against 118 to 120, and 778 to 867 births against 799 to 819. The threads sleep between most stops anyway. It is on the branch `lagging-ring`.
+- **Telling the loader's and the locales' opens by the low bits of their address.** An `fopen` with the modes `c` and `e` makes the same call from the same place. Not built.
+- **Building a newborn from its exec rather than from an image.** The deputy, its segment and the look for obstacles are needed either way. What would go is `smaps`, the files' identities and the pages: 0.4 of 8 ms. Not built.
