@@ -47,6 +47,26 @@ pub struct Demand {
     pub user: u32,
     pub cores: u32,
     pub waiting: u32,
+    /// As it would be if no cores had been lent.
+    pub work: WorkLeft,
+    /// An earlier job has borrowed cores, and the researcher has yet to go without as many.
+    pub repays: bool,
+}
+
+/// An estimate of the CPU time that jobs have yet to use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkLeft {
+    pub seconds: u32,
+    /// If not, they may need any amount more.
+    pub is_all: bool,
+}
+
+impl WorkLeft {
+    pub const NONE: WorkLeft = WorkLeft { seconds: 0, is_all: true };
+
+    pub fn and(self, other: WorkLeft) -> WorkLeft {
+        WorkLeft { seconds: self.seconds.saturating_add(other.seconds), is_all: self.is_all && other.is_all }
+    }
 }
 
 /// All that a job wants of one node. Each claim replaces the last, so it does no harm to lose or repeat one.
@@ -118,6 +138,7 @@ pub struct Need {
     pub cores: u32,
     /// The further cores that it could use.
     pub waiting: u32,
+    pub work: WorkLeft,
     /// The memory that the smallest of its waiting processes needs.
     pub least_bytes: u64,
     /// All the CPU time that its workers have used at home. The daemon takes the rest of the node's load for other programs'.
@@ -129,6 +150,8 @@ pub struct Need {
 pub struct Outlook {
     /// The cores that are the job's by right.
     pub share: u32,
+    /// That is less than an equal share, until another job has ended.
+    pub lends: bool,
     /// The best first. Empty while the job needs nothing.
     pub vacancies: Vec<Vacancy>,
     /// The cores of a typical host.

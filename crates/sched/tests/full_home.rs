@@ -114,7 +114,7 @@ fn a_process_that_fills_its_home_while_it_leaves_is_held() {
         assert!(used_bytes <= HOME_BYTES + (20 << 20), "it has grown to {used_bytes}");
         let vacancy =
             Vacancy { host: NodeId("host".into()), spare_cores: 1, borrowed_cores: 0, free_bytes: HOME_BYTES };
-        scheduler.advised(Outlook { share: 2, vacancies: vec![vacancy], host_cores: 1, shortfall: None });
+        scheduler.advised(Outlook { share: 2, vacancies: vec![vacancy], host_cores: 1, ..Outlook::default() });
         for order in scheduler.poll(now) {
             match order {
                 Order::Move(pid, ..) => leaving = leaving.or(Some(pid)),
@@ -202,7 +202,7 @@ impl Crowded {
             self.scheduler.sampled(Pid(0), sample);
             self.scheduler.sampled(GUEST, Sample { resident_bytes: 200 << 20, faults: 200 << 8, ..sample });
             let vacancy = Vacancy { host: spare.clone(), spare_cores: 1, borrowed_cores: 0, free_bytes: HOME_BYTES };
-            self.scheduler.advised(Outlook { share: 3, vacancies: vec![vacancy], host_cores: 1, shortfall: None });
+            self.scheduler.advised(Outlook { share: 3, vacancies: vec![vacancy], host_cores: 1, ..Outlook::default() });
             for order in self.scheduler.poll(self.now) {
                 match order {
                     Order::Move(GUEST, place, _) => return Some(place),

@@ -72,7 +72,7 @@ impl Job {
             self.scheduler.sampled_keeper(self.now, self.now.mul_f32(self.keeper_cores));
             let (host, spare_cores) = (NodeId("host".into()), 1 - self.claimed_cores.min(1));
             let vacancies = vec![Vacancy { host, spare_cores, borrowed_cores: 0, free_bytes: PLENTY_BYTES }];
-            self.scheduler.advised(Outlook { share: 2, vacancies, host_cores: 1, shortfall: None });
+            self.scheduler.advised(Outlook { share: 2, vacancies, host_cores: 1, ..Outlook::default() });
             let mut first_move = None;
             for order in self.scheduler.poll(self.now) {
                 match order {

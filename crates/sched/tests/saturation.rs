@@ -60,7 +60,7 @@ impl Job {
         scheduler.sampled_keeper(now, now);
         let host =
             Vacancy { host: NodeId("host".into()), spare_cores: 99, borrowed_cores: 0, free_bytes: PLENTY_BYTES };
-        scheduler.advised(Outlook { share: 999, vacancies: vec![host], host_cores: 999, shortfall: None });
+        scheduler.advised(Outlook { share: 999, vacancies: vec![host], host_cores: 999, ..Outlook::default() });
         for order in scheduler.poll(now) {
             match order {
                 Order::Move(pid, place, _) => {

@@ -35,7 +35,16 @@ impl Keeper {
         let mut scheduler = Scheduler::new(now, LAUNCHER, world.cluster.mode, node.hardware.cores, home_bytes);
         scheduler.exec(now, LAUNCHER, None, "sh", Duration::ZERO);
         let (user, moves) = (user.to_owned(), BTreeMap::new());
-        Keeper { scheduler, user, has_news: true, next_tick: now, is_tick: true, next_report: now, moves, has_ended: false }
+        Keeper {
+            scheduler,
+            user,
+            has_news: true,
+            next_tick: now,
+            is_tick: true,
+            next_report: now,
+            moves,
+            has_ended: false,
+        }
     }
 
     pub fn advise(&mut self, now: Duration, advice: Advice) {

@@ -8,7 +8,13 @@ use roam_sim::{Cluster, World};
 
 /// Like `make bench BENCH=night`.
 pub fn of_lab() {
-    let night = |seed| Night { researchers: 6, processes: (17, 67), seconds: 15.0, megabytes: (13, 200), ..Night::full_size(seed) };
+    let night = |seed| Night {
+        researchers: 6,
+        processes: (17, 67),
+        seconds: 15.0,
+        megabytes: (13, 200),
+        ..Night::full_size(seed)
+    };
     print_means(60, |seed| (night(seed), Cluster { step: Duration::from_millis(20), ..Cluster::of_lab(12, 2, seed) }));
 }
 

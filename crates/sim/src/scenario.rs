@@ -191,7 +191,12 @@ impl Workload {
     pub fn of(program: Program, tasks: usize, seconds: f64, cores: usize) -> Workload {
         // Even equal work takes a little longer on some machines than on others.
         let equal = Workload { sigma: 0.03, allocates_at_once: true, ..Workload::sweep(tasks, seconds) };
-        let pool = |workers: usize| Workload { launch: Launch::Pool(workers), drag: 0.06, files_bytes: 60 << 20, ..equal.clone() };
+        let pool = |workers: usize| Workload {
+            launch: Launch::Pool(workers),
+            drag: 0.06,
+            files_bytes: 60 << 20,
+            ..equal.clone()
+        };
         match program {
             Program::Sweep => Workload { sigma: program.sigma(), ..equal },
             Program::Farm => Workload { launch: Launch::Fork, ..equal },

@@ -110,6 +110,41 @@ fn a_newcomer_gets_its_share_and_gives_it_back() {
     }
 }
 
+/// With equal shares they would end after 80 and 160 s.
+#[test]
+fn the_job_that_is_nearest_its_end_ends_sooner_and_its_lender_no_later() {
+    for mut world in clusters(6).map(|cluster| World::new(Cluster { cores: 4, ..cluster })) {
+        world.start(0, "ada", Workload { sigma: 0.1, ..Workload::sweep(720, 4.0) });
+        world.start(1, "bo", Workload { sigma: 0.1, ..Workload::sweep(240, 4.0) });
+        world.run_until(65.0, |world| world.jobs[1].ended.is_some()).unwrap();
+        world.finish(168.0 - world.now.as_secs_f64()).unwrap();
+    }
+}
+
+#[test]
+fn a_job_whose_launcher_hides_its_queue_borrows_nothing() {
+    for mut world in clusters(6).map(|cluster| World::new(Cluster { cores: 4, ..cluster })) {
+        world.start(0, "ada", Workload::endless(200));
+        world.start(1, "bo", Workload { at_once: 24, ..Workload::sweep(2000, 2.0) });
+        world.run_for(10.0);
+        let cores = world.measure_cores(30.0);
+        assert!(cores[0] > 11.0, "{cores:?}");
+    }
+}
+
+#[test]
+fn one_short_job_after_another_gets_no_more_than_an_equal_share() {
+    for mut world in clusters(6).map(|cluster| World::new(Cluster { cores: 4, step: 4 * cluster.step, ..cluster })) {
+        world.start(0, "ada", Workload::endless(200));
+        for _ in 0..6 {
+            let job = world.start(1, "bo", Workload { sigma: 0.1, ..Workload::sweep(360, 2.0) });
+            world.run_until(120.0, |world| world.jobs[job].ended.is_some()).unwrap();
+        }
+        let cores = world.jobs[0].cpu_seconds / world.now.as_secs_f64();
+        assert!(cores > 11.0, "{cores}");
+    }
+}
+
 #[test]
 fn a_newcomer_starts_no_process_on_a_core_that_it_cannot_keep() {
     for mut world in (1..=20).map(|seed| World::new(Cluster { loss: 0.1, ..Cluster::of(8, seed) })) {

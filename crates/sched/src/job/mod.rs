@@ -33,6 +33,7 @@ mod top_up;
 mod turn;
 mod turns;
 mod why;
+mod work;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -211,7 +212,7 @@ impl Scheduler {
 
     pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
         self.mark(pid);
-        if let Some(process) = self.table.ended(pid, cpu).filter(|process| process.role == Role::Worker) {
+        if let Some(process) = self.table.ended(now, pid, cpu).filter(|process| process.role == Role::Worker) {
             self.home_cpu +=
                 if process.is_home() { cpu.saturating_sub(process.meter.cpu()).min(TICK) } else { Duration::ZERO };
             self.stall.end(now);
@@ -677,6 +678,8 @@ impl Scheduler {
         self.reviewed = now;
         self.tally.open.retain(|host| self.sites.get(host).is_some_and(|site| site.has_idle_time(1.0, packing)));
         self.mark_ordered(&orders);
+        // Its link still has the images that were only kept in mind, which would look full to a top-up.
+        self.tally.mark_place(&Destination::Home);
         orders
     }
 
@@ -732,7 +735,13 @@ impl Scheduler {
         let overdue_bytes = self.overdue.asks_for_bytes();
         let least_bytes = lack.least.map(|least| least.bytes).into_iter().chain(overdue_bytes).min().unwrap_or(0);
         let waiting = lack.cores_away.max(in_place).max(overdue_bytes.is_some().into());
-        let need = Need { cores, waiting, least_bytes, home_cpu: self.home_cpu };
+        let need = Need {
+            cores,
+            waiting,
+            work: work::left(now, self.started, &self.table),
+            least_bytes,
+            home_cpu: self.home_cpu,
+        };
         let is_due = |(told, at): &(Need, Duration)| {
             (told.waiting == 0 && need.waiting > 0) || (*told != need && now >= *at + TICK / 2)
         };

@@ -25,6 +25,8 @@ use super::{Order, Reason, room};
 const SHORT: Duration = Duration::from_secs(30);
 /// A queue that has had no newcomer for this long is taken to be complete. By then other jobs have made room, if they will.
 const SETTLED: Duration = Duration::from_millis(500);
+/// The last wave waits while it would leave more threads than this for each core. They would grow, and then have to move.
+const LAST_WAVE_PER_CORE: f32 = 2.5;
 /// A process that its host wants gone waits this long for a core before it takes part of one.
 const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
 /// A process that is slowed by its calls stays this long on its own core before it takes part of one at home. That adds no
@@ -204,6 +206,8 @@ impl Refill<'_> {
         let is_complete = || held().all(|process| now >= process.since + SETTLED);
         let first = queue.first().map(|waiting| self.size(&table.processes[&waiting.birth]));
         let expects_cores = first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
+        let load = || self.sites.values().map(|site| site.usage.load).sum::<f32>();
+        let is_crowded = || held_threads > 0.0 && load() + held_threads > LAST_WAVE_PER_CORE * cores as f32;
         let has_grown = || self.sites.values().any(|site| now < site.grew() + SETTLED);
         Phase {
             packing: match () {
@@ -213,7 +217,7 @@ impl Refill<'_> {
                 }
                 () => Packing::Full,
             },
-            is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores,
+            is_last_wave: !is_deep && !is_crowded() && is_complete() && !has_grown() && !expects_cores,
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
                 && is_all_home(),
@@ -392,6 +396,8 @@ impl Refill<'_> {
             Reason::Owner | Reason::Memory if !process.is_home() && process.role != Role::Newborn => {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
+            // It will have its cores back, and does not know where.
+            Reason::Load if self.outlook.lends => false,
             // The job hears of idle cores only once it has asked for them.
             Reason::Load if self.now < self.asking_since + SETTLED => false,
             // While the link is full, it would stay where it is for want of any other choice.

@@ -54,6 +54,8 @@ pub(super) struct Table {
     /// No process that was born before that one is treated so, since its parent has gone on without it.
     last_awaited: Birth,
     lengths: Lengths,
+    /// When the first worker ended that has not been followed by the birth of another.
+    pub dwindles_since: Option<Duration>,
 }
 
 /// What home has for probations, as of the last decision.
@@ -67,7 +69,7 @@ pub(super) struct HomeRoom {
 /// The CPU times of the workers that have ended.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Lengths {
-    count: u32,
+    pub count: u32,
     sum: Duration,
     pub longest: Duration,
     /// The CPU time that living processes are taken to end at.
@@ -101,6 +103,7 @@ impl Table {
             awaited: None,
             last_awaited: 0,
             lengths: Lengths::default(),
+            dwindles_since: None,
         }
     }
 
@@ -163,7 +166,7 @@ impl Table {
         self.admit(now, birth, process);
     }
 
-    pub fn ended(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
+    pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) -> Option<Process> {
         let process = self.remove(pid, cpu)?;
         if let Some((parent, _)) = process.parent.and_then(|pid| self.get_mut(pid)) {
             parent.children = parent.children.saturating_sub(1);
@@ -171,6 +174,7 @@ impl Table {
         if process.role == Role::Worker && cpu >= WORK && !process.starts_own_kind {
             let Lengths { count, sum, longest, horizon } = self.lengths;
             self.lengths = Lengths { count: count + 1, sum: sum + cpu, longest: longest.max(cpu), horizon };
+            self.dwindles_since.get_or_insert(now);
             // One giant must not count for ever. The living raise it again at their next sample.
             let (stated_bytes, bytes) = (self.kinds.stated_bytes, &mut self.kinds[process.kind].bytes);
             *bytes = process.meter.own_bytes().max(*bytes / 20 * 19).max(stated_bytes);
@@ -403,6 +407,7 @@ impl Table {
             process.role = Role::Newborn;
             process.hold(now, Reason::Newborn);
         }
+        self.dwindles_since.take_if(|_| self.kinds[process.kind].is_long());
         self.next_birth += 1;
         self.births.insert(process.pid, birth.unwrap_or(self.next_birth));
         self.processes.insert(birth.unwrap_or(self.next_birth), process);

@@ -5,11 +5,12 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use roam_protocol::listing::NodeState;
-use roam_protocol::placement::{Demand, Need, Outlook, Report, Shortfall, Vacancy};
+use roam_protocol::placement::{Demand, Need, Outlook, Report, Shortfall, Vacancy, WorkLeft};
 use roam_protocol::{JobKey, NodeId};
 
+use super::debts::Debts;
 use super::shares::Shares;
-use super::{PeerReports, Step, coarse};
+use super::{PeerReports, Step, coarse, leading_bits};
 use crate::{RENEWAL, divide};
 
 /// A report has room for this many researchers. The others' jobs get only spare cores.
@@ -29,6 +30,7 @@ pub(super) struct Jobs {
     /// Gives each home its own order of hosts, so that homes neither collide nor scatter.
     salt: u64,
     jobs: BTreeMap<JobKey, Job>,
+    debts: Debts,
     /// What their workers have used here since it was last taken.
     workers_cpu: Duration,
     next_advice: Duration,
@@ -49,8 +51,8 @@ struct Job {
 
 impl Jobs {
     pub fn new(node: NodeId, salt: u64) -> Jobs {
-        let (jobs, workers_cpu, next_advice, avoided, losses) = Default::default();
-        Jobs { node, salt, jobs, workers_cpu, next_advice, avoided, losses }
+        let (jobs, debts, workers_cpu, next_advice, avoided, losses) = Default::default();
+        Jobs { node, salt, jobs, debts, workers_cpu, next_advice, avoided, losses }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -78,7 +80,7 @@ impl Jobs {
 
     /// Returns the nodes on which it still had claims.
     pub fn remove(&mut self, key: JobKey) -> BTreeSet<NodeId> {
-        self.jobs.remove(&key).map(|job| job.hosts).unwrap_or_default()
+        self.jobs.remove(&key).inspect(|job| self.debts.end_job(job.user)).map(|job| job.hosts).unwrap_or_default()
     }
 
     pub fn take_workers_cpu(&mut self) -> Duration {
@@ -93,15 +95,28 @@ impl Jobs {
         self.losses.insert(host.clone(), (self.losses_at(host).saturating_add(1), now + LOSS_REMEMBERED_FOR));
     }
 
+    pub fn count_debts(&mut self, interval: Duration, shares: &Shares) {
+        let mut users = BTreeMap::new();
+        for Job { user, need, .. } in self.jobs.values() {
+            users.entry(*user).or_insert_with(|| (0, shares.of_user(&self.node, *user))).0 += need.cores;
+        }
+        self.debts.tick(interval, &users);
+    }
+
     pub fn demands(&self) -> Vec<Demand> {
         let mut by_user: BTreeMap<u32, Demand> = BTreeMap::new();
         for Job { user, need, .. } in self.jobs.values().filter(|job| job.need.cores > 0 || job.need.waiting > 0) {
-            let sum = by_user.entry(*user).or_insert(Demand { user: *user, ..Demand::default() });
+            let sum = by_user.entry(*user).or_insert(Demand { user: *user, work: WorkLeft::NONE, ..Demand::default() });
+            sum.work = sum.work.and(need.work);
             (sum.cores, sum.waiting) = (sum.cores + need.cores, sum.waiting + need.waiting);
         }
         let mut demands: Vec<Demand> = by_user.into_values().collect();
-        // Only a short queue's exact length matters to anyone.
-        demands.iter_mut().for_each(|demand| demand.waiting = coarse(demand.waiting.into()) as u32);
+        for demand in &mut demands {
+            self.debts.apply(demand);
+            // Only a short queue's exact length matters to anyone.
+            demand.waiting = coarse(demand.waiting.into()) as u32;
+            demand.work.seconds = leading_bits(demand.work.seconds.into(), 4) as u32;
+        }
         demands.sort_by_key(|demand| std::cmp::Reverse(demand.cores + demand.waiting));
         demands.truncate(MOST_DEMANDS);
         demands
@@ -126,8 +141,9 @@ impl Jobs {
         });
 
         for (key, share) in self.divide_shares(shares) {
+            let lends = shares.of_user(&self.node, self.jobs[&key].user).is_lent();
             let outlook =
-                Outlook { share, host_cores, ..self.vacancies(&self.jobs[&key], share, &hosts, peer_reports) };
+                Outlook { share, lends, host_cores, ..self.vacancies(&self.jobs[&key], share, &hosts, peer_reports) };
             let Some(job) = self.jobs.get_mut(&key) else { continue };
             let is_stale = |at: Duration| !outlook.vacancies.is_empty() && now >= at + RENEWAL / 4;
             if job.told.as_ref().is_none_or(|(told, at)| *told != outlook || is_stale(*at)) {
@@ -144,7 +160,7 @@ impl Jobs {
         let mut whole = Vec::new();
         for (user, jobs) in by_user {
             let demands = jobs.iter().map(|(_, need)| (need.cores as f32 + need.waiting as f32, 1.0));
-            let parts = divide(shares.of_user(&self.node, user).unwrap_or(0.0).max(1.0), demands);
+            let parts = divide(shares.of_user(&self.node, user).cores.max(1.0), demands);
             let mut parts: Vec<_> =
                 jobs.iter().zip(parts).map(|((key, need), part)| (*key, need.cores, part + 1e-3)).collect();
             // The fractions make whole cores too, or many small jobs would together have a right to nothing. Those go

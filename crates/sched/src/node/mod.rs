@@ -4,6 +4,7 @@
 //! its report straight to a home that wants some, and homes that compete send theirs straight to each other.
 
 mod capacity;
+mod debts;
 mod jobs;
 mod ledger;
 mod peer_reports;
@@ -17,7 +18,7 @@ pub use capacity::Limits;
 use jobs::Jobs;
 pub use ledger::{Ledger, Part};
 pub use peer_reports::PeerReports;
-use roam_protocol::placement::{Claim, Need, Outlook, Report};
+use roam_protocol::placement::{Claim, Demand, Need, Outlook, Report};
 use roam_protocol::{JobKey, NodeId};
 use shares::Shares;
 
@@ -93,6 +94,7 @@ impl Node {
     /// `own_load`: the cores used in the last `interval` by everything but guests and roam's work for them.
     pub fn tick(&mut self, now: Duration, interval: Duration, own_load: f32) {
         self.ledger.tick(now, interval, own_load, self.jobs.take_workers_cpu());
+        self.jobs.count_debts(interval, &self.shares);
         self.prompted.clear();
         self.report(now);
         self.tell_rivals(now);
@@ -124,7 +126,9 @@ impl Node {
         if (report.spare_cores, report.borrowed_cores) != (spare_cores, borrowed_cores) {
             (self.next_invitation, self.invitation_pause) = (now, INVITATION_PAUSES.0);
         }
-        if report.demands != self.report.demands {
+        // The work left changes all the time, and can go by gossip.
+        let urgent = |demand: &Demand| (demand.user, demand.cores, demand.waiting, demand.work.is_all, demand.repays);
+        if !report.demands.iter().map(urgent).eq(self.report.demands.iter().map(urgent)) {
             self.rivals_told.clear();
         }
         // A report with demands is renewed even if nothing changes, to show that its home lives.
@@ -242,8 +246,12 @@ fn describe(ledger: &Ledger, node: NodeId, version: u64, cpu: u32) -> Report {
     }
 }
 
-/// Rounds down to six significant bits.
 fn coarse(number: u64) -> u64 {
-    let shift = number.max(1).ilog2().saturating_sub(5);
+    leading_bits(number, 6)
+}
+
+/// Rounds down to so many significant bits.
+fn leading_bits(number: u64, bits: u32) -> u64 {
+    let shift = number.max(1).ilog2().saturating_sub(bits - 1);
     number >> shift << shift
 }

@@ -155,5 +155,5 @@ impl PeerReports {
 
 /// An upper bound on the encoded size, for a machine with fewer than 16,384 cores, guests or gigabytes.
 fn most_bytes(report: &Report) -> usize {
-    report.node.0.len() + BARE_BYTES + 12 * report.demands.len()
+    report.node.0.len() + BARE_BYTES + 19 * report.demands.len()
 }

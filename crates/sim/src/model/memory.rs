@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roam_protocol::Pid;
 
-use super::costs::GROWTH_BYTES_PER_SECOND;
+use super::costs::{GROWTH_BYTES_PER_SECOND, heavy_start};
 use super::links::{Cargo, Flow};
 use super::process::{Input, Process};
 use super::{Event, Job};
@@ -95,6 +95,12 @@ impl Node {
 impl World {
     pub(crate) fn count_memory(&mut self) {
         self.nodes.iter_mut().for_each(|node| (node.used_bytes, node.guests) = (0, BTreeMap::new()));
+        // A workload that is made smaller is so at once, held processes included.
+        for job in &mut self.jobs {
+            let most_bytes =
+                job.workload.memory_bytes.max(heavy_start::BYTES * u64::from(job.workload.has_heavy_start));
+            job.processes.values_mut().for_each(|process| process.own_bytes = process.own_bytes.min(most_bytes));
+        }
         for (index, job) in self.jobs.iter().enumerate().filter(|(_, job)| job.ended.is_none()) {
             self.nodes[job.home].used_bytes += job.workload.inherited_bytes();
             for process in job.processes.values().filter(|process| process.lost_at.is_none()) {
