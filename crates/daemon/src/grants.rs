@@ -159,6 +159,7 @@ impl Daemon {
     fn grant(&self, home: &NodeId, key: JobKey, claim: Claim) -> Result<Grant, Refusal> {
         self.measure_memory();
         let grant = self.placing.tell(|placer| placer.ledger.claim(self.now(), key, home, claim))?;
-        Ok(Grant { core_fraction: self.placing.machine.borrow().core_fraction(), ..grant })
+        let machine = self.placing.machine.borrow();
+        Ok(Grant { core_fraction: machine.core_fraction(), speed: machine.speed(), ..grant })
     }
 }

@@ -40,6 +40,7 @@ mod seeds;
 mod server;
 mod settings;
 mod spawn;
+mod speed;
 mod state;
 mod surroundings;
 mod systemd;

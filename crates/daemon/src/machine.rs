@@ -13,6 +13,7 @@ use roam_sched::node::Limits;
 use crate::Settings;
 use crate::cores::Cores;
 use crate::guests::Guests;
+use crate::speed::Speed;
 
 /// Without a setting, this part of the memory is kept free for the owner.
 const RESERVE_DIVISOR: u64 = 8;
@@ -30,6 +31,7 @@ pub struct Machine {
     last: Option<(Duration, Duration)>,
     /// The CPU time of the daemon and each runner at that time.
     servants: HashMap<i32, Duration>,
+    speed: Speed,
 }
 
 impl Machine {
@@ -47,11 +49,13 @@ impl Machine {
             whole,
             last: None,
             servants: HashMap::new(),
+            speed: Speed::measure(),
         })
     }
 
     /// The time since the last call, and the cores used in it by everything but guests and roam's work for them.
     pub fn own_load(&mut self, now: Duration, runners: impl Iterator<Item = i32>) -> (Duration, f32) {
+        self.speed.refresh();
         let serving = if self.confinement.is_none() { self.time_serving(runners) } else { Duration::ZERO };
         let programs = self.confinement.as_ref().map_or(&self.whole, |(cgroup, _)| cgroup);
         let own_time = programs.cpu_time().unwrap_or_default().saturating_sub(self.guests.cpu_time());
@@ -90,6 +94,11 @@ impl Machine {
     /// What a slot is, if it is less than a core.
     pub fn core_fraction(&self) -> Option<f32> {
         self.confinement.as_ref().map(|(_, share)| *share as f32)
+    }
+
+    /// What a slot computes in a second.
+    pub fn speed(&self) -> f32 {
+        self.speed.steps_per_second * self.core_fraction().unwrap_or(1.0)
     }
 
     /// CPU time as a slot's time, in which the node's load is measured.

@@ -106,6 +106,8 @@ pub struct Grant {
     pub has_guests: bool,
     /// If its cores are only parts of real ones, as in a large lab: the CPU time that one gives in a second.
     pub core_fraction: Option<f32>,
+    /// What one of its cores computes in a second, in a unit that all nodes share. Zero if that is unknown.
+    pub speed: f32,
     /// At home: how many jobs it has.
     pub jobs: u32,
 }

@@ -21,7 +21,7 @@ pub struct Node {
     /// How many threads its owner keeps busy.
     pub owner_threads: u32,
     /// The work that it does in a second of CPU time.
-    pub(crate) speed: f64,
+    pub speed: f64,
     pub(crate) hardware: Hardware,
     pub(crate) is_up: bool,
     /// In the last step: the cores that were busy, those that bytes took, and the part of that which was for guests.
@@ -206,14 +206,17 @@ impl World {
         if matches!(message, Message::Claim(..)) {
             self.measure_memory(to);
         }
-        let (now, placer) = (self.now, self.nodes[to].with_news());
+        let (now, speed, placer) = (self.now, self.nodes[to].speed as f32, self.nodes[to].with_news());
         match message {
             Message::Reports(reports) => reports.into_iter().for_each(|report| placer.hear(now, report)),
             Message::Claim(key, claim, report) => {
                 let home = report.node.clone();
                 placer.hear(now, report);
-                let answer =
-                    Message::Answer(key, placer.ledger.claim(now, key, &home, claim).ok(), placer.report(now).clone());
+                let answer = Message::Answer(
+                    key,
+                    placer.ledger.claim(now, key, &home, claim).ok().map(|grant| Grant { speed, ..grant }),
+                    placer.report(now).clone(),
+                );
                 self.send(index_of(&home), Duration::ZERO, answer);
             }
             Message::Answer(key, grant, report) => {

@@ -146,6 +146,27 @@ fn one_short_job_after_another_gets_no_more_than_an_equal_share() {
 }
 
 #[test]
+fn a_job_whose_calls_cost_home_more_than_its_work_is_hardly_slower_than_on_home_alone() {
+    for mut world in clusters(4).map(|cluster| World::new(Cluster { call_seconds: 100e-6, ..cluster })) {
+        world.start(
+            0,
+            "ada",
+            Workload { calls: 15_000.0, sigma: 0.0, memory_bytes: 1 << 20, ..Workload::sweep(20, 2.0) },
+        );
+        world.finish(1.1 * 40.0).unwrap();
+    }
+}
+
+#[test]
+fn the_last_process_leaves_a_slow_host_for_its_idle_home() {
+    for mut world in worlds(2) {
+        (world.nodes[0].speed, world.nodes[1].speed) = (1.0, 0.3);
+        world.start(0, "ada", Workload { sigma: 0.0, ..Workload::sweep(2, 10.0) });
+        world.finish(20.0).unwrap();
+    }
+}
+
+#[test]
 fn a_newcomer_starts_no_process_on_a_core_that_it_cannot_keep() {
     for mut world in (1..=20).map(|seed| World::new(Cluster { loss: 0.1, ..Cluster::of(8, seed) })) {
         world.start(0, "ada", Workload::endless(200));

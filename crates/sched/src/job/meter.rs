@@ -38,6 +38,9 @@ pub(super) struct Meter {
     pub recent_demand: f32,
     /// What it used between the last two samples.
     pub latest_rate: f32,
+    /// The same without its runner's part, and its threads that waited for home then.
+    pub latest_computing: f32,
+    latest_waiting: f32,
     pub is_growing: bool,
     pub is_faulting: bool,
     pub pledge: Pledge,
@@ -73,6 +76,8 @@ impl Meter {
             waiting: 0.0,
             recent_demand: 1.0,
             latest_rate: 1.0,
+            latest_computing: 0.0,
+            latest_waiting: 0.0,
             is_growing: false,
             is_faulting: false,
             pledge: Pledge::default(),
@@ -91,6 +96,7 @@ impl Meter {
     /// It runs in a new place or after a hold, and is taken to fill so many cores until it shows otherwise.
     pub fn restart(&mut self, cores: f32) {
         (self.rate, self.latest_rate, self.load, self.waiting) = (cores, cores, cores, 0.0);
+        (self.latest_computing, self.latest_waiting) = (0.0, 0.0);
         (self.recent_demand, self.is_faulting) = (cores, false);
         (self.has_baseline, self.is_growing, self.last.is_paused, self.last.disk_bytes) = (false, false, false, 0);
     }
@@ -137,7 +143,8 @@ impl Meter {
         for (average, value) in [(&mut self.rate, rate), (&mut self.load, load), (&mut self.waiting, waiting)] {
             smooth(average, value, interval, over);
         }
-        self.latest_rate = rate;
+        (self.latest_rate, self.latest_computing, self.latest_waiting) =
+            (rate, per_second(sample.cpu, last.cpu), waiting);
         self.recent_demand = self.demand().max(self.recent_demand - interval.div_duration_f32(DEMAND_MEMORY));
         if self.own_bytes() > self.steady_bytes + self.steady_bytes / 8 {
             (self.steady_for, self.steady_bytes) = (Duration::ZERO, self.own_bytes());
@@ -176,6 +183,10 @@ impl Meter {
     /// The part of its speed that its calls home leave it.
     pub fn speed_despite_calls(&self) -> f32 {
         if self.waiting < ASLEEP { 1.0 } else { self.rate / (self.rate + self.waiting) }
+    }
+
+    pub fn mostly_waits(&self) -> bool {
+        self.latest_waiting > self.latest_computing
     }
 
     pub fn cpu(&self) -> Duration {

@@ -8,6 +8,7 @@
 mod backlog;
 mod claims;
 mod core_limit;
+mod futile;
 mod hindrances;
 mod holds;
 mod kinds;
@@ -617,7 +618,7 @@ impl Scheduler {
             self.mark_ordered(&orders);
             self.count_changes(now);
         }
-        let queue = queue::queue(now, self.mode, &self.table, &self.sites, self.home_slots);
+        let queue = queue::queue(now, self.mode, &self.table, &self.sites, &self.saturation, self.home_slots);
         self.release_sleepers_cores(&queue);
         let is_any_held = queue.iter().any(|waiting| self.table.processes[&waiting.birth].lacks_room());
         if is_any_held {

@@ -8,9 +8,10 @@ use roam_protocol::placement::Pressure;
 
 use super::claims::Sites;
 use super::process::{Process, Role, State};
+use super::saturation::Saturation;
 use super::site::Site;
 use super::table::{Birth, HOME_SLACK, Table};
-use super::{LONGEST_MOVE, Mode, Reason, room};
+use super::{LONGEST_MOVE, Mode, Reason, STAY, room};
 
 /// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
@@ -31,7 +32,14 @@ pub(super) struct Waiting {
 }
 
 /// First those that a host wants gone; then the held, begun ones first; then those that share a core or wait for home.
-pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, home_slots: u32) -> Vec<Waiting> {
+pub(super) fn queue(
+    now: Duration,
+    mode: Mode,
+    table: &Table,
+    sites: &Sites,
+    saturation: &Saturation,
+    home_slots: u32,
+) -> Vec<Waiting> {
     let [mut evicted, mut begun, mut newborn, mut limited, mut slowed] = [const { Vec::new() }; 5];
     let mut oversubscribed: BTreeMap<&Destination, Vec<(Birth, &Process)>> = BTreeMap::new();
     let is_passing = |home: &Site| {
@@ -52,6 +60,7 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
             (State::Held { reason, .. }, _) if process.role != Role::Newborn => begun.push(waiting(*reason)),
             (State::Held { reason, .. }, _) => newborn.push(waiting(*reason)),
             _ if mode == Mode::AtBirth => {}
+            _ if saturation.recalls(process) && process.may_move(now + STAY) => slowed.push(waiting(Reason::Calls)),
             _ if !process.is_busy() || !process.may_move(now) || !is_worth_moving(now, process, site, table) => {}
             _ if !process.is_home() && process.is_io_bound() => slowed.push(waiting(Reason::Calls)),
             _ if process.is_home() && is_passing(site) => {}
@@ -59,6 +68,7 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
                 oversubscribed.entry(&process.place).or_default().push((birth, process))
             }
             _ if !process.is_home() && process.speed_away(now) < SLOWED_BY_CALLS => slowed.push(waiting(Reason::Calls)),
+            _ if site.is_much_slower_than(&sites[&Destination::Home]) => slowed.push(waiting(Reason::SlowHost)),
             _ => {}
         }
     }

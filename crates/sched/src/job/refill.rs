@@ -19,7 +19,7 @@ use super::site::{Packing, Site, bytes_needed, work_left};
 use super::stall::{Stall, Urgency};
 use super::table::{Birth, HOME_SLACK, Table};
 use super::turn::NEGLIGIBLE_BYTES;
-use super::{Order, Reason, room};
+use super::{Order, Reason, STAY, room};
 
 /// A core waits 30 to 100 ms for its next process, which is worth hiding if they are shorter than this.
 const SHORT: Duration = Duration::from_secs(30);
@@ -382,6 +382,10 @@ impl Refill<'_> {
                 && !(*place == Destination::Home && site.has_guests())
         };
         let may_share = match reason {
+            Reason::Calls if self.saturation.recalls(process) => {
+                let home = Destination::Home;
+                return self.may_go(process, reason, phase, &home, &self.sites[&home], None).then_some(home);
+            }
             // It mostly waits for home, where it would at least get part of a core.
             Reason::Calls => {
                 let (place, home) = (Destination::Home, &self.sites[&Destination::Home]);
@@ -409,6 +413,7 @@ impl Refill<'_> {
             | Reason::NativeCall
             | Reason::CoreLimit
             | Reason::Overdue
+            | Reason::SlowHost
             | Reason::Replay => false,
         };
         let is_open = |place: &Destination, site: &Site| {
@@ -453,10 +458,14 @@ impl Refill<'_> {
         urgency: Option<Urgency>,
     ) -> bool {
         let (is_here, is_home) = (*place == process.place, *place == Destination::Home);
+        let is_recalled = reason == Reason::Calls && self.saturation.recalls(process);
         let can_get_there = match is_here {
             true => process.held_for().is_some(),
             // On a host the guest would be the one to die. At home it could be any program.
-            false if is_home => process.may_move(self.now) && (process.is_small() || site.is_fresh(self.now)),
+            false if is_home => {
+                process.may_move(self.now + STAY * u32::from(is_recalled))
+                    && (process.is_small() || site.is_fresh(self.now))
+            }
             false => self.may_leave(process, reason, phase),
         };
         // A core is kept for a small image until its link is free. For a large one, it would be idle for seconds.
@@ -464,6 +473,7 @@ impl Refill<'_> {
         let has_link = is_here || (can_receive && self.sites[&process.place].usage.sending.has_room_for(process));
         let needs_no_cores = is_home
             && (urgency >= Some(Urgency::Essential)
+                || is_recalled
                 || (phase.fits_home && reason == Reason::Newborn)
                 || (is_here && !matches!(process.role, Role::Worker | Role::Newborn)));
         // Home has what the process would have had without roam.
@@ -485,7 +495,7 @@ impl Refill<'_> {
     /// Whether it may go to a host.
     fn may_leave(&self, process: &Process, reason: Reason, phase: Phase) -> bool {
         let lingers = phase.may_fit_home && reason == Reason::Newborn;
-        let wants_home = matches!(reason, Reason::Calls | Reason::NativeCall);
+        let wants_home = matches!(reason, Reason::Calls | Reason::NativeCall | Reason::SlowHost);
         let is_starting = process.is_running() && process.has_heavy_start(&self.table.kinds);
         !is_starting && process.may_move(self.now) && !(wants_home || lingers || self.saturation.holds(process))
     }

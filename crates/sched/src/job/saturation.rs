@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::futile::Futile;
 use super::kinds::KindId;
 use super::process::Process;
 use super::site::{MOST_PER_CORE, Site};
@@ -28,6 +29,7 @@ pub(super) struct Saturation {
     /// The kinds of the guests that queue for home, and the mean cost of their calls.
     callers: BTreeSet<KindId>,
     cost_of_calls: f32,
+    futile: Futile,
 }
 
 /// The busy guests of one kind.
@@ -52,6 +54,7 @@ impl Saturation {
 
     /// That guests wait for their calls is not enough, since they may be waiting for the network.
     pub fn judge(&mut self, now: Duration, table: &Table, home: &Site) {
+        self.futile.judge(now, table, self.keeper_cores);
         let busy_cores = if home.cores() > 0 { BUSY_CORES.0 } else { BUSY_CORES.1 };
         if self.keeper_cores < busy_cores * home.core_fraction().unwrap_or(1.0) {
             return self.callers.clear();
@@ -72,10 +75,16 @@ impl Saturation {
         self.callers = kinds.into_keys().collect();
     }
 
+    /// Whether a guest costs home more than it would there.
+    pub fn recalls(&self, process: &Process) -> bool {
+        !process.is_home() && self.futile.kinds.contains(&process.kind) && process.meter.mostly_waits()
+    }
+
     /// Whether the process stays at home for that. Only reads and writes are counted there, so if those do not tell it
     /// from the callers, its kind does.
     pub fn holds(&self, process: &Process) -> bool {
         match process.meter.measured_cost_of_calls() {
+            _ if process.is_home() && self.futile.kinds.contains(&process.kind) => true,
             _ if self.callers.is_empty() || !process.is_home() => false,
             Some(cost) if cost < FEW_CALLS * self.cost_of_calls => false,
             _ if process.kind == KindId::UNKNOWN || self.callers.contains(&KindId::UNKNOWN) => true,

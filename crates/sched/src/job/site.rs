@@ -15,6 +15,8 @@ use crate::{RENEWAL, TICK};
 const SPARE: f32 = 0.35;
 /// With this much more load than cores, one should go. As it is above `1 - SPARE`, no arrival causes it.
 const OVERLOAD: f32 = 0.75;
+/// A node's measure of its speed is rough, so a smaller factor is not worth a move.
+const MUCH_FASTER: f32 = 1.5;
 /// However much they wait for home, a core gets no more processes than this.
 pub(super) const MOST_PER_CORE: f32 = 8.0;
 /// A process with this much CPU time has begun its work, and has been measured at it.
@@ -233,6 +235,10 @@ impl Site {
 
     pub fn core_fraction(&self) -> Option<f32> {
         self.grant.core_fraction
+    }
+
+    pub fn is_much_slower_than(&self, other: &Site) -> bool {
+        self.grant.speed > 0.0 && MUCH_FASTER * self.grant.speed <= other.grant.speed
     }
 
     pub fn has_guests(&self) -> bool {

@@ -32,7 +32,9 @@ pub(super) struct Line {
 impl Line {
     /// There is none while other processes come first.
     pub fn of(queue: &[Waiting], packing: Packing) -> Option<Line> {
-        let is_ahead = |waiting: &Waiting| !matches!(waiting.reason, Reason::Newborn | Reason::Load | Reason::Calls);
+        let is_ahead = |waiting: &Waiting| {
+            !matches!(waiting.reason, Reason::Newborn | Reason::Load | Reason::Calls | Reason::SlowHost)
+        };
         let births = queue.iter().filter(|waiting| waiting.reason == Reason::Newborn).map(|waiting| waiting.birth);
         (!queue.iter().any(is_ahead)).then(|| Line { births: births.collect(), packing })
     }
