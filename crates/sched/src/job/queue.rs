@@ -99,8 +99,10 @@ pub(super) fn eviction(mode: Mode, process: &Process, site: &Site) -> Option<Rea
 
 /// It would be no slower elsewhere, and will have most of what is left of its work before it when it gets there.
 fn is_worth_moving(now: Duration, process: &Process, site: &Site, table: &Table) -> bool {
-    let outlasts_move =
-        table.lengths().left_to(process).is_none_or(|left| left >= move_time(process, table).mul_f32(2.0 * site.speed()));
+    let outlasts_move = table
+        .lengths()
+        .left_to(process)
+        .is_none_or(|left| left >= move_time(process, table).mul_f32(2.0 * site.speed()));
     outlasts_move && !(process.is_home() && is_better_at_home(now, process, site))
 }
 

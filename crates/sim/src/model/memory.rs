@@ -97,8 +97,7 @@ impl World {
         self.nodes.iter_mut().for_each(|node| (node.used_bytes, node.guests) = (0, BTreeMap::new()));
         // A workload that is made smaller is so at once, held processes included.
         for job in &mut self.jobs {
-            let most_bytes =
-                job.workload.memory_bytes.max(heavy_start::BYTES * u64::from(job.workload.has_heavy_start));
+            let most_bytes = job.workload.memory_bytes + heavy_start::BYTES * u64::from(job.workload.has_heavy_start);
             job.processes.values_mut().for_each(|process| process.own_bytes = process.own_bytes.min(most_bytes));
         }
         for (index, job) in self.jobs.iter().enumerate().filter(|(_, job)| job.ended.is_none()) {
