@@ -1,6 +1,6 @@
 # Workers that make many calls are sent away, and their job is slower than at home
 
-**Open.** One fix has been tried, and gained too little.
+**Partly mended:** see [futile guests](futile-guests.md). What follows is older.
 
 ## How it shows
 Four nodes have one core each, 1 Gbit/s, and a round trip of 1 ms. Each job ran once on its home without roam, and then once under roam, at 6753109. All results were right.

@@ -1,6 +1,6 @@
 # A truer simulator
 
-**State: written, and not merged.** Its code is commit b6a4634, which is in the history but not in the tree: `git cherry-pick b6a4634` brings it back. Three of the existing tests miss their limits in it, and so does one new test. It does not predict the lab within 0.05, so it must not choose a policy yet.
+**State: merged.** The last section says how near it is now. The others describe its first version.
 
 ## The problem
 The simulator called 15 of the scheduler's 43 methods. Nothing allocated, came home, failed or crashed in it, and home's work was nearly free. It scored 0.05 to 0.2 above real nights.
@@ -61,3 +61,16 @@ All simulated, and not confirmed in the lab.
 ## Wrong turns
 - Newborns at first ran for one step before their keeper heard of them, which doubled a sweep's bytes.
 - A large read's bytes followed the host, not the process, so a crash of a former host left it waiting for ever. The demand for progress found that.
+
+## Fitted to a night of db09240
+| lab, simulated | median | slowest | goodput |
+|---|---|---|---|
+| that night, before | 0.714, 0.867 | 0.635, 0.727 | 0.795, 0.944 |
+| that night, fitted | 0.714, 0.751 | 0.635, 0.652 | 0.795, 0.838 |
+| the night of 6ea925e, with the same costs | 0.799, 0.869 | 0.511, 0.722 | 0.896, 0.935 |
+
+Two costs were taken from that night's own breakdown, so the second row is no prediction. A call costs 135 µs at each end, and not 55. And programs take more CPU time than natively: appenders 12%, pools 6%, and chatty ones 14%, to which a guess of 13% was added for their runners.
+
+Four things changed after that. A table is fetched once for each host. A signal no longer costs a whole step, which had stopped tickers for good at steps of 250 ms. A pool's workers sleep before their first task.
+And a workload that a test shrinks does so at once, held processes included, as in the old model. With that, and with [futile guests](futile-guests.md) and [fewer moves](lending.md), all four tests pass unchanged.
+The storm's seed 7 now has another table, so its weakness is not known to be mended.
