@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Pid;
-use crate::fscache::{CacheLease, CachedFile, LONGEST_PATH, LookupContext};
+use crate::fscache::{BLOCK_BYTES, CacheLease, CachedFile, LONGEST_PATH, LookupContext, MOST_BLOCKS};
 use crate::image::FileId;
+use crate::rehearsal::{Leg, LegRequest};
 
 /// Of entries, at home and on a host.
 pub const MOST_ENTRIES: usize = 1 << 16;
@@ -31,6 +32,8 @@ pub struct Ask {
     pub query: Option<Query>,
     /// How many entries that others asked for first the host has begun to use, since it last followed.
     pub run: u32,
+    /// For a query that is `Fact::Unwatched`, or is for the copy of a rehearsed file.
+    pub leg: Option<LegRequest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ pub enum Reply {
     },
     /// The piece with the entry and some that follow it, with those of their leases that still stand. These are the host's from now on.
     Pieces(Vec<FileId>, Vec<CacheLease>),
+    Leg(Box<Leg>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,7 +90,7 @@ pub struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Fact {
-    /// The path leads to where changes cannot be watched, so every such call goes home.
+    /// The path leads to where changes cannot be watched, so such a call is rehearsed or goes home.
     Unwatched,
     /// The keeper cannot answer for this thread. The leases cover what its deputy answers from now on.
     Covered,
@@ -180,6 +184,11 @@ impl Topic {
             Self::Copy(_) => false,
         }
     }
+}
+
+/// Of a large file, often only the header is read.
+pub fn first_bytes(len: u64) -> u64 {
+    if len <= MOST_BLOCKS * BLOCK_BYTES { len } else { BLOCK_BYTES }
 }
 
 pub fn encode_piece(entries: &[Entry]) -> Vec<u8> {

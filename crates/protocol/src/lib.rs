@@ -22,6 +22,7 @@ pub mod membership;
 pub mod migrate;
 pub mod placement;
 pub mod ranges;
+pub mod rehearsal;
 pub mod rejoin;
 pub mod relay;
 pub mod replay;

@@ -3,7 +3,6 @@
 //! It opens each file by its name. In case that leads elsewhere by now, the keeper has held the file, and can pass it in.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
@@ -146,8 +145,9 @@ impl Owed {
 
     /// If it fails with `EMFILE`, nothing has been done.
     pub async fn make_with_held_files(&self, pid: Pid, thread: &Tracee) -> io::Result<()> {
-        let reopen = |((.., flags), file): ((_, _, i32), &Arc<HeldFile>)| {
-            reopen_input(file, OFlags::from_bits_retain(flags as u32))
+        let reopen = |((_, id, flags), file): ((_, HeldId, i32), &Arc<HeldFile>)| match id.is_rehearsed() {
+            true => Ok(file.clone()),
+            false => reopen_input(file, OFlags::from_bits_retain(flags as u32)).map(|file| Arc::new(file.into())),
         };
         let files = self.opens().zip(&self.files).map(reopen).collect::<io::Result<Vec<_>>>()?;
         let mut passed = if files.is_empty() { Vec::new() } else { pass(&files, pid, thread).await? }.into_iter();
@@ -173,7 +173,7 @@ impl Owed {
                 }
                 Deferred::Close { .. } => {
                     new = None;
-                    script.call(SYS_close, &[number]);
+                    script.attempt(SYS_close, &[number]);
                 }
                 Deferred::Map { ref range, protection, flags, offset, .. } => {
                     let [start, len] = span(range);
@@ -207,7 +207,7 @@ pub async fn list_actions(thread: &Tracee) -> io::Result<Vec<SignalAction>> {
 }
 
 /// Through a pair of sockets that the deputy has only meanwhile.
-async fn pass(files: &[File], pid: Pid, thread: &Tracee) -> io::Result<Vec<i32>> {
+async fn pass(files: &[Arc<HeldFile>], pid: Pid, thread: &Tracee) -> io::Result<Vec<i32>> {
     const HEADER_WORDS: usize = 2;
     const CONTROL_WORDS: usize = HEADER_WORDS + MOST_OPENS.div_ceil(2);
     let halves = |word: &u64| [*word as i32, (word >> 32) as i32];

@@ -25,6 +25,8 @@ const SMALL_BYTES: u64 = 8 * BLOCK_BYTES;
 const SHORT_QUEUE: usize = 64;
 /// After a day a read sets the time of last access again. The margin is for the keeper to notice.
 const ATIME_LASTS_S: u64 = 24 * 3600 - 60;
+/// Some 6,000 names.
+pub const LONGEST_LISTING_BYTES: usize = 256 << 10;
 
 /// A `struct stat`.
 pub type Status = [u64; 18];

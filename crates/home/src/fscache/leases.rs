@@ -22,6 +22,10 @@ impl CacheLeases {
         CacheLease(self.last)
     }
 
+    pub fn newest(&self) -> CacheLease {
+        CacheLease(self.last)
+    }
+
     pub fn count(&self) -> usize {
         self.standing.len()
     }

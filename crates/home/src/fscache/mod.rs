@@ -12,6 +12,7 @@ mod loans;
 mod mounts;
 mod paths;
 mod reading;
+mod rehearsals;
 mod shared_files;
 mod view;
 mod watcher;
@@ -62,6 +63,7 @@ pub struct CacheServer {
     thread: OnceLock<Option<Handle>>,
     inputs: input::Inputs,
     loans: Arc<loans::Loans>,
+    rehearsals: Arc<rehearsals::Rehearsals>,
 }
 
 #[derive(Default)]
@@ -82,6 +84,7 @@ impl CacheServer {
         let state = State { kept: is_logged.then(KeptFiles::default), ..State::default() }.into();
         Self {
             loans: loans::Loans::new(inotify.clone()),
+            rehearsals: rehearsals::Rehearsals::new(files.clone()),
             inotify,
             files,
             state,
@@ -152,7 +155,7 @@ impl CacheServer {
     pub async fn let_go(&self) {
         for _ in 0..LOST_AFTER_NS / LETTING_GO_POLL.as_nanos() as u64 {
             self.make_round();
-            if !self.state.lock().entries.holds_files() {
+            if !self.rehearsals.holds_files() && !self.state.lock().entries.holds_files() {
                 break;
             }
             tokio::time::sleep(LETTING_GO_POLL).await;
@@ -239,6 +242,8 @@ impl CacheServer {
     }
 
     fn make_round(&self) {
+        let is_stopped = self.state.lock().is_stopped;
+        self.rehearsals.make_round(is_stopped);
         let State { watcher: Some(watcher), entries, .. } = &mut *self.state.lock() else { return };
         watcher.expire();
         entries.sweep(&mut watcher.leases);

@@ -7,6 +7,7 @@ use std::os::fd::AsFd;
 
 use roam_os::procfs::{self, Mount};
 use roam_os::task::{Task, cached_status};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags, Statx, makedev};
 
 /// Those that nothing but this kernel changes, and only through calls that inotify reports.
@@ -62,17 +63,36 @@ impl Atime {
     }
 }
 
+/// A server's mount, or an overlay.
+#[derive(Clone, Copy)]
+pub struct Unwatched {
+    pub is_fuse: bool,
+    pub may_execute: bool,
+}
+
 pub struct Mounts {
     /// Polls as urgent after any change.
     pub table: File,
     local: HashMap<u64, Atime>,
+    unwatched: HashMap<u64, Unwatched>,
 }
 
 impl Mounts {
     pub fn seen_by(process: &Task) -> io::Result<Self> {
         // Opened first, so that it tells of any change that the listing may have missed.
         let table = process.open("mountinfo", OFlags::RDONLY)?;
-        Ok(Self { table, local: procfs::mounts(process.tid())?.filter_map(local_mount).collect() })
+        let mounts: Vec<_> = procfs::mounts(process.tid())?.collect();
+        let unwatched = mounts.iter().filter_map(unwatched_mount).collect();
+        Ok(Self { table, local: mounts.into_iter().filter_map(local_mount).collect(), unwatched })
+    }
+
+    /// Since this was last asked.
+    pub fn have_changed(&self) -> bool {
+        poll(&mut [PollFd::new(&self.table, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0)
+    }
+
+    pub fn unwatched(&self, inode: &Inode) -> Option<Unwatched> {
+        self.unwatched.get(&inode.mount).copied()
     }
 
     /// `None` if the file cannot be watched.
@@ -83,6 +103,13 @@ impl Mounts {
 
 fn local_mount(mount: Mount) -> Option<(u64, Atime)> {
     LOCAL.contains(&mount.kind.as_str()).then(|| (mount.id, Atime::of(&mount)))
+}
+
+fn unwatched_mount(mount: &Mount) -> Option<(u64, Unwatched)> {
+    let kind = mount.kind.split('.').next()?;
+    let (is_fuse, may_execute) =
+        (matches!(kind, "fuse" | "fuseblk"), mount.options.split(',').all(|it| it != "noexec"));
+    (is_fuse || matches!(kind, "nfs" | "nfs4" | "overlay")).then_some((mount.id, Unwatched { is_fuse, may_execute }))
 }
 
 #[cfg(test)]

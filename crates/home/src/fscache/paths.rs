@@ -172,11 +172,9 @@ impl Origins {
         if !walk.has_followed_link {
             return true;
         }
-        let has_own_root =
-            || roam_os::task::cached_status(rustix::fs::CWD, "/").ok().map(Inode::from) != Some(self.root.inode);
         let how = match () {
             () if path.starts_with(b"/") => ResolveFlags::IN_ROOT,
-            () if has_own_root() => ResolveFlags::BENEATH,
+            () if self.has_own_root() => ResolveFlags::BENEATH,
             () => ResolveFlags::empty(),
         };
         let flags = OFlags::PATH | OFlags::CLOEXEC | if follows_link { OFlags::empty() } else { OFlags::NOFOLLOW };
@@ -185,6 +183,11 @@ impl Origins {
             (Err(Errno::NOENT), End::Missing) => true,
             _ => false,
         }
+    }
+
+    /// Whether its root is not the keeper's.
+    pub fn has_own_root(&self) -> bool {
+        roam_os::task::cached_status(rustix::fs::CWD, "/").ok().map(Inode::from) != Some(self.root.inode)
     }
 
     fn start_of(&self, path: &[u8]) -> &Place {

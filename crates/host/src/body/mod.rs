@@ -42,6 +42,7 @@ use tokio::task::JoinSet;
 use self::calls::allocations::Allocations;
 use self::calls::deferred::Deferring;
 use self::calls::descriptors::Descriptors;
+use self::calls::rehearsals::Rehearsing;
 use self::cpu_timers::Timers;
 use self::in_process::InProcess;
 use self::log::{Kept, Log, PollingSites};
@@ -81,6 +82,7 @@ struct Body {
     cpu_timers: Timers,
     descriptors: Descriptors,
     deferring: Deferring,
+    rehearsing: Rehearsing,
     in_process: InProcess,
     phase: Phase,
     log: Log,
@@ -143,6 +145,7 @@ impl Body {
             cpu_timers: Timers::default(),
             descriptors: Descriptors::default(),
             deferring: Deferring::default(),
+            rehearsing: Rehearsing::default(),
             in_process: InProcess::default(),
             phase: Phase::Arriving,
             departure: None,
@@ -250,6 +253,9 @@ impl Body {
     }
 
     async fn obey(&mut self, order: Order, child: Option<BodyHandle>) -> anyhow::Result<()> {
+        if !matches!(order, Order::Deferral(_) | Order::Ping(_)) {
+            self.give_up_legs();
+        }
         match order {
             Order::Build(plan) => self.revise(plan).await,
             Order::Run => self.run().await,

@@ -2,6 +2,7 @@
 
 mod answers;
 mod blocks;
+mod rehearsals;
 mod view;
 
 use std::cell::OnceCell;
@@ -22,6 +23,7 @@ use rustix::fs::OFlags;
 use self::answers::Answers;
 pub use self::answers::{Answer, Question, Scope};
 pub use self::blocks::Blocks;
+pub use self::rehearsals::Expected;
 use self::view::View;
 pub use self::view::{Awaited, Hold, Known, ViewFile, Viewed};
 
@@ -32,6 +34,7 @@ pub struct FileCache {
     pub blocks: Blocks,
     pub answers: Answers,
     view: View,
+    rehearsals: rehearsals::Rehearsals,
     /// Counts what has come, so that a call which waits knows when to look again.
     pub news: u64,
     /// What the bodies' stubs see of it.
@@ -56,6 +59,7 @@ impl FileCache {
             blocks,
             answers,
             view: View::default(),
+            rehearsals: Default::default(),
             news,
             published,
             standing,

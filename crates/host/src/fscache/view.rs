@@ -85,7 +85,7 @@ impl FileCache {
         let run = if is_in_order { view.run } else { 0 };
         view.last_ask += 1;
         view.asks.insert(view.last_ask, (query.clone(), awaited.clone()));
-        (Ask { number: view.last_ask, tid, query, run }, awaited)
+        (Ask { number: view.last_ask, tid, query, run, leg: None }, awaited)
     }
 
     pub fn end_ask(&mut self, number: u64, context: Option<LookupContext>) {

@@ -4,6 +4,7 @@ mod alarms;
 mod clock;
 mod meter;
 mod pace;
+mod rehearsals;
 mod slot;
 mod title;
 mod view;

@@ -29,6 +29,7 @@ impl Session {
                 cache.take_entry(*entry, is_new);
                 cache.end_ask(number, None);
             }
+            Reply::Leg(leg) => self.on_leg(&mut cache, number, *leg),
             Reply::Pieces(ids, leases) => {
                 let (session, pieces) = (self.clone(), cache.expect_pieces(&ids, leases, number != UNASKED));
                 tokio::task::spawn_local(async move {
@@ -61,7 +62,7 @@ impl Session {
         });
     }
 
-    async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {
+    pub(super) async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {
         ensure!(id.len <= LARGEST_PIECE_BYTES, "it is too large");
         let _turn = self.piece_fetches.acquire().await;
         let hint = (id.len > TINY_PIECE_BYTES).then_some(Hint::Popular);

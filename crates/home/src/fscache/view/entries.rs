@@ -7,12 +7,11 @@ use roam_net::blob::Blob;
 use roam_os::disk::HeldFile;
 use roam_protocol::fscache::CacheLease;
 use roam_protocol::image::FileId;
-use roam_protocol::leased_view::{Entry, Fact, HeldId, MOST_ENTRIES, Query};
+use roam_protocol::leased_view::{Entry, Fact, HeldId, MOST_ENTRIES, Query, first_bytes};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use super::facts::first_bytes;
 use crate::files::sources::Source;
 use crate::fscache::client::CacheClient;
 use crate::fscache::leases::CacheLeases;

@@ -7,16 +7,13 @@ use anyhow::{Context, bail, ensure};
 use roam_os::disk::HeldFile;
 use roam_os::file_facts;
 use roam_os::task::reopen;
-use roam_protocol::fscache::{BLOCK_BYTES, CacheLease, CachedFile, MOST_BLOCKS};
-use roam_protocol::leased_view::{Fact, HeldId, Topic, Want};
+use roam_protocol::fscache::{CacheLease, CachedFile};
+use roam_protocol::leased_view::{Fact, HeldId, Topic, Want, first_bytes};
 use rustix::fs::{FileType, OFlags, StatVfsMountFlags, fstat, fstatvfs};
 
-use crate::fscache::files::{status_of, unmarked_until_s};
+use crate::fscache::files::{LONGEST_LISTING_BYTES, status_of, unmarked_until_s};
 use crate::fscache::paths::{End, Origins, Place, Walk};
 use crate::fscache::watcher::{Aspect, Watcher};
-
-/// Some 6,000 names.
-const LONGEST_LISTING_BYTES: usize = 256 << 10;
 
 /// The calling thread has the asker's credentials.
 pub struct Inquiry<'a> {
@@ -151,9 +148,4 @@ pub fn fill_in(fact: &mut Fact, opened: &HeldFile) -> std::io::Result<()> {
         _ => {}
     }
     Ok(())
-}
-
-/// Of a large file, often only the header is read.
-pub fn first_bytes(len: u64) -> u64 {
-    if len <= MOST_BLOCKS * BLOCK_BYTES { len } else { BLOCK_BYTES }
 }

@@ -30,6 +30,7 @@ use self::trail::Step;
 pub use self::trail::Trail;
 use super::leases::CacheLeases;
 use super::paths::{Origins, Rights};
+use super::rehearsals::Actor;
 use super::{CacheClient, CacheServer, State};
 use crate::files::mapped::Mapped;
 use crate::files::sources::Source;
@@ -96,8 +97,8 @@ impl CacheServer {
     }
 
     /// A file that a host has opened in the view. It is kept after a change, until the host has passed the revocation.
-    pub fn held(&self, HeldId(place): HeldId) -> Option<Arc<HeldFile>> {
-        self.state.lock().entries.get(place)?.file.clone()
+    pub fn held(&self, id: HeldId) -> Option<Arc<HeldFile>> {
+        self.rehearsals.held(id).or_else(|| self.state.lock().entries.get(id.0)?.file.clone())
     }
 
     /// The paths by which these were opened, if all still lead to them.
@@ -114,12 +115,12 @@ impl CacheServer {
 
     /// As `held`, for a file that a host has mapped.
     pub fn source(&self, lease: CacheLease) -> Option<Arc<Source>> {
-        self.state.lock().entries.source(lease)
+        self.rehearsals.source(lease).or_else(|| self.state.lock().entries.source(lease))
     }
 
     /// If it is a piece of the view.
     pub fn piece(&self, id: FileId) -> Option<Arc<Blob>> {
-        self.state.lock().entries.blob(id)
+        self.rehearsals.piece(id).or_else(|| self.state.lock().entries.blob(id))
     }
 
     async fn reply(
@@ -134,6 +135,10 @@ impl CacheServer {
             return self.context_of(host, pid, ask.tid).map(|context| send(Reply::Context(context)));
         };
         ensure!(host.rights.lock().contains(&query.context.rights), "none of its guests has those rights");
+        if let Some(request) = ask.leg {
+            let send = move |leg| is_up_to_date().then(|| send(Reply::Leg(Box::new(leg)))).context(UNTOLD_CHANGE);
+            return self.rehearsals.rehearse(host, self.actor(pid, ask.tid, query)?, (query, request), send).await;
+        }
         let known = self.with_view(|entries, leases| entries.find(query, leases).cloned());
         if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
             && let Some(piece) = self.piece_for(slot, ask.run).await
@@ -218,6 +223,16 @@ impl CacheServer {
         Ok(())
     }
 
+    fn actor(self: &Arc<Self>, pid: Pid, tid: Pid, query: &Query) -> anyhow::Result<Actor> {
+        let (Asker { process, origins }, state) = (Asker::of(pid, tid)?, &mut *self.state.lock());
+        let rights = state.rights[query.context.rights as usize].clone();
+        let context = LookupContext { folder: origins.folder_id(), ..query.context };
+        ensure!(rights.is_plain && rights.fit(&origins) && query.topic.may_be_leased());
+        ensure!(*query == Query::new(context, query.topic.clone()), "it is elsewhere");
+        let (opens_alike, newest_lease) = (!state.has_own_rules, self.watcher_for(state, &process)?.leases.newest());
+        Ok(Actor { pid, origins, context, credentials: rights.files, opens_alike, newest_lease })
+    }
+
     /// Makes the entries that the trail foretells, and pieces of them.
     async fn run_ahead(self: Arc<Self>, asker: Asker, rights: u32) {
         let context = LookupContext { rights, folder: asker.origins.folder_id() };
@@ -300,8 +315,10 @@ impl CacheServer {
             let slots = |entries: &mut Entries, _: &mut _| {
                 Some(piece.slots.iter().filter_map(|place| entries.get(*place).cloned()).collect())
             };
-            let slots = self.with_view(slots)?;
-            spawn_blocking(|| write_piece(slots).ok().map(Arc::new)).await.ok()?
+            let slots: Vec<_> = self.with_view(slots)?;
+            spawn_blocking(|| write_piece(&slots.into_iter().map(filled).collect::<Vec<_>>()).ok().map(Arc::new))
+                .await
+                .ok()?
         };
         piece.blob.get_or_init(make).await.is_some().then_some(piece)
     }
@@ -328,8 +345,8 @@ fn filled(Slot { mut entry, file, .. }: Slot) -> Entry {
 }
 
 /// Its name has a secret in it, so only the hosts that home tells can ask anybody for it.
-fn write_piece(slots: Vec<Slot>) -> std::io::Result<Blob> {
-    let bytes = encode_piece(&slots.into_iter().map(filled).collect::<Vec<_>>());
+pub fn write_piece(entries: &[Entry]) -> std::io::Result<Blob> {
+    let bytes = encode_piece(entries);
     let mut file = File::from(memfd_create("roam-view", MemfdFlags::CLOEXEC)?);
     file.write_all(&bytes)?;
     let audience = Audience::Job(roam_net::random_bytes());

@@ -13,6 +13,7 @@ mod limits;
 mod mappings;
 mod populating;
 pub(super) mod reads;
+pub(super) mod rehearsals;
 pub(super) mod repeats;
 mod segments;
 pub(super) mod sleeps;

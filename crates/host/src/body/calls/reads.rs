@@ -195,6 +195,7 @@ impl Body {
             progress.wish = shared.borrow().habit.after(grant, usage).filter(|_| progress.setbacks < MOST_SETBACKS);
             return progress.wish.and_then(|_| self.use_cached_file(tid, notice, progress));
         };
+        self.note_reliance(&grant.leases);
         let is_loan = file.lease.is_loan();
         (!is_loan || matches!(asked, Asked::Read(..) | Asked::Seek(_, libc::SEEK_SET | libc::SEEK_CUR)))
             .then_some(())?;
@@ -305,6 +306,7 @@ impl Body {
         (bytes, buffers): (Range<u64>, &[(u64, u64)]),
         progress: &mut Progress,
     ) -> Option<Verdict> {
+        (!file.lease.is_rehearsed()).then_some(())?;
         let (inputs, len) = (&self.session.inputs, bytes.end - bytes.start);
         if !progress.has_fetched {
             // The first block came with the grant.

@@ -82,12 +82,22 @@ impl Body {
             thread.state = State::Notified(notice.id);
         }
         let mut viewer = std::mem::take(&mut thread.scopes.viewer);
-        let lookup = self.consult(&mut viewer, tid, topic);
+        let lookup = self.consult_or_rehearse(&mut viewer, tid, topic);
         self.threads.entry(tid).and_modify(|thread| thread.scopes.viewer = viewer);
         match lookup {
             Lookup::Stalled if self.stall(tid, *notice, false).is_err() => Lookup::Unknown,
             lookup => lookup,
         }
+    }
+
+    fn consult_or_rehearse(&mut self, viewer: &mut Viewer, tid: Pid, topic: Topic) -> Lookup<Rc<Viewed>> {
+        if !matches!(topic, Topic::Copy(file) if file.is_rehearsed()) {
+            match self.consult(viewer, tid, topic.clone()) {
+                Lookup::Known(viewed) if matches!(viewed.known, Known::Unwatched) => {}
+                lookup => return lookup.and_then(|viewed| Some(viewed).inspect(|it| self.note_reliance(&it.leases))),
+            }
+        }
+        viewer.context.map_or(Lookup::Unknown, |context| self.look_in_leg(tid, Query::new(context, topic)))
     }
 
     fn consult(&self, viewer: &mut Viewer, tid: Pid, topic: Topic) -> Lookup<Rc<Viewed>> {

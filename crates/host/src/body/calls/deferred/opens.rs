@@ -98,6 +98,10 @@ impl Body {
         let wants_folder = flags & O_DIRECTORY != 0;
         let file = match self.open_in_view(tid, notice, path, true) {
             Lookup::Known(_) if !self.renew_room() => return self.stall(tid, *notice, false).map(|()| Verdict::Stall),
+            // The keeper has opened such a folder with `O_DIRECTORY`, which `F_GETFL` shows.
+            Lookup::Known(Ok(file)) if file.held.is_rehearsed() && wants_folder != file.listing.is_some() => {
+                return Ok(Verdict::Forward);
+            }
             Lookup::Known(Ok(file)) if !wants_folder || file.listing.is_some() => file,
             // ENOTDIR would come before the other errors.
             Lookup::Known(Err(result)) if !wants_folder || result == -i64::from(ENOENT) => {
