@@ -37,7 +37,7 @@ Bytes count against a process in placement only if no other host reads the file,
 | MB that home sent | | 206, 206, 407 |
 
 **The target of two bare copies for 100 hosts is missed.** One host in the middle used 8.7 to 10.4 s of CPU time, so a hundred need some 30 s of the 32 cores that they share. Separate machines would not share them,
-but that was not tried, and each would need about a core to keep up with its link. A move costs 3.7 s a GB for both ends, so a profile of a relaying host is the next step.
+but that was not tried, and each would need about a core to keep up with its link.
 
 One run each, in a lab of four one-core nodes at 1 Gbit/s, on a busy machine.
 
@@ -48,6 +48,28 @@ One run each, in a lab of four one-core nodes at 1 Gbit/s, on a busy machine.
 | two earlier runs, on an overloaded machine | 635 and 1,057 MB | 64 and 78% |
 
 In the worst run, placement moved three processes away from home after they had read the table there. Each took its 200 MB along, and no chunk helps with that.
+
+## What bounds a hundred hosts
+`perf` on a chain of twelve, in CPU seconds for each GB and host. The guess was encryption and hashing, and those are 0.5 of 6.7.
+
+| | before | on one thread |
+|---|---|---|
+| in the runner: TLS and its copies, the hash, waking threads | 2.5 | 1.9 |
+| storing, with fresh memory (which varies much in a virtual machine) | 1.7 | 0.8 |
+| TCP and the lab's shaping | 1.3 | 1.4 |
+| reading back, for the next host and for the guest; the guest itself | 0.9 | 1.0 |
+
+Each piece of 256 KB went to other threads to be stored and to be read back, and left in three writes. Now one thread receives, stores and passes on, and may wait for the disk.
+`roam-bench input` also times a *chain of bare copies* through the same hosts, which store the bytes but have no TLS, hash or reader. On a quiet machine of 32 cores, in turn:
+
+| 1 GB to 100 hosts at 1 Gbit/s | before | on one thread |
+|---|---|---|
+| in bare copies | 6.10, 3.21, 3.57 | **2.73, 2.71, 2.51** |
+| a host's CPU seconds | 9.6, 7.8, 9.9 | 6.3, 6.3, 5.9 |
+| the bare chain, in bare copies | 1.40, 1.27, 1.28 | 1.22, 1.28, 1.26 |
+
+**The target of two is still missed.** A hundred times 6 s is 20 s of the 30 cores that the hosts share, and the runs took 22.5 to 24.5 s. To fit, a host would have to do with under 5 s.
+What could still go is one reading back, about 0.25 s, and the copies inside the TLS library.
 
 ## A wrong guess: `cached-input-kills`
 In that case 24 jobs read 128 MB each on one core, and no longer finished in 60 s. The guess was TLS and copying. `perf` showed the runners opening and reading cgroup files instead: with little room, each looked at

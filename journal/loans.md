@@ -1,7 +1,6 @@
 # Files on servers, overlays and images
 
-**Loans on NFS and FUSE were built, measured and taken out again**, and so were copies of shared mappings there. They had one inexact corner, "Dropped pages" below, and a default must be exact.
-The commit "Lend no file of a server" removes them, with the case `table-on-server`. Loans on overlays and scratch files remain. What follows describes the whole design.
+This is about contents. [Rehearsals](rehearsals.md) are for paths.
 
 ## The problem
 A cache lease rested on inotify and on the count of writers. Neither knows of a server's other clients, so each read of a file on NFS or FUSE went home. So did those on overlayfs, squashfs and EROFS.
@@ -38,8 +37,31 @@ The first loans were given and never used, except for small files. A chunk was f
 In the emulated machine the kernel's own server exported a folder over loopback. A guest gave the native answer after a write through the mount, and after one behind it that was followed by an open, by a forced `stat`,
 by the attribute timeout, or by nothing under `noac`. So did a shared mapping, in two such trials. `tests/cases/input-on-mounts` and `table-on-server` do the like with FUSE. CVMFS was not tried.
 
+## Dropped pages
+Loans on servers were taken out once, for this corner. If home's kernel drops a page after a remote write, a reader at home gets new bytes under the old status, and can tell the guest.
+
+| way | verdict |
+|---|---|
+| end a loan at each read at home | the keeper's own reads raise that event too, a job nearly always has a reader at home, and a fault in a mapping raises none |
+| lock the pages in the keeper | holds the file open and its size in memory, and FUSE drops them all the same |
+| have the server confirm the status whenever the guest has heard from home | a trip after each write to a log. And it trusts a daemon's status, which can stay the same over new bytes |
+| **count the drops, with a BPF program at `mm_filemap_delete_from_page_cache`** | chosen |
+
+Whatever home has hashed is in its cache. So while the count stands still, the host has what home has. A look is one load from memory. The count is part of a file's contents' name, which replaced the two rules above
+about FUSE's opens. The program finds a page's file by a fixed offset, so the keeper first tries it on a memfd, and lends nothing if that fails. Its cost to the rest of the machine was not measured.
+
+A copied shared mapping cannot simply end at a drop, since most FUSE daemons drop at each `open`, and each new worker would bring the others home. So a drop is a *doubt*, and the file is hashed again before the next reply.
+A signal does not wait for that: it brings the process home. The keeper keeps that file open, or two jobs' comparisons would set each other off for ever.
+
+| one run each, on a busy machine | from a disk | from bindfs |
+|---|---|---|
+| 32 MB read in 4 KB: calls home, and time | 17, 0.9 s | 25, 0.8 s |
+| four workers with a shared table on two nodes, 7.9 s at home alone | 4.4 s | 4.5 s |
+
+`tests/cases/slow/on-nfs` tries Linux 6.1's own NFS 4.2 server in an emulated machine. A job with 512 reads sent 67 calls home, and none of five kinds of change was missed.
+
 ## What is left
-- **Paths and listings** on servers and overlays still go home. A look for each name before each batch would cost too much, so they need another idea.
-- **Dropped pages.** If home's kernel drops a page for lack of memory after a remote write, a reader at home gets new bytes under the old status, and the guest old ones until its loan ends. A copied mapping has the same gap, and also misses a FUSE daemon's order to drop pages until the status is refreshed.
-  Ending a loan at each read at home would close it, but the keeper's own reads raise the same event, and a job nearly always has a reader at home.
+- `FUSE_NOTIFY_STORE` changes a cached page in place, with no drop and no event. Private mappings have always missed it too.
+- Private mappings on a server still go by the status and by events, not by drops.
+- While home is short of memory and drops a file's pages all the time, its loans keep ending, and reads go home.
 - A mount without `allow_other` refuses the keeper's look, and a replay could not read a lent file again.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
+use std::time::Instant;
 
 use roam_protocol::fscache::{CacheLease, CachedFile};
 use roam_protocol::leased_view::MOST_ENTRIES;
@@ -10,13 +11,14 @@ use roam_protocol::rehearsal::Leg;
 
 use super::FileCache;
 
-/// Has the leg once its ask has ended, unless home has refused.
-pub type Expected = Rc<Cell<Option<Leg>>>;
+/// Has the leg, and when it came, once its ask has ended, unless home has refused.
+pub type Expected = Rc<Slot>;
+type Slot = Cell<Option<(Leg, Instant)>>;
 
 #[derive(Default)]
 pub struct Rehearsals {
     /// By the numbers of their asks.
-    expected: HashMap<u64, Weak<Cell<Option<Leg>>>>,
+    expected: HashMap<u64, Weak<Slot>>,
     /// No revocation ends these. The oldest first.
     files: VecDeque<CacheLease>,
 }
@@ -31,7 +33,7 @@ impl FileCache {
         leg
     }
 
-    pub fn end_rehearsal(&mut self, number: u64, leg: Leg) {
+    pub fn end_rehearsal(&mut self, number: u64, leg: (Leg, Instant)) {
         self.rehearsals.expected.remove(&number).and_then(|it| it.upgrade()).inspect(|it| it.set(Some(leg)));
         self.end_ask(number, None);
     }

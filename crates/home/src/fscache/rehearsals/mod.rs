@@ -159,7 +159,10 @@ impl Rehearsals {
         let (files, servers): (Vec<_>, _) =
             (over.flat_map(|props| props.files.lock().split_off(0)).collect(), self.servers.clone());
         if !files.is_empty() {
-            let close = move || Ok(files.into_iter().count());
+            let close = move || {
+                drop(files);
+                Ok(())
+            };
             tokio::spawn(async move { servers.run(close).await });
         }
         state.files.retain(|_, file| file.strong_count() > 0);

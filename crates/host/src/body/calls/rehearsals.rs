@@ -78,7 +78,7 @@ impl Body {
         let leg = answered.and_then(|(_, leg)| leg.take());
         // A file that is still open must not be read as it was before a later step.
         let leaves_file = self.rehearsing.known.file.strong_count() > 0 && !matches!(query.topic, Topic::Copy(_));
-        if leaves_file || leg.as_ref().is_some_and(|leg| !leg.steps.is_empty()) {
+        if leaves_file || leg.as_ref().is_some_and(|(leg, _)| !leg.steps.is_empty()) {
             self.give_up_legs();
         }
         let rehearsing = &mut self.rehearsing;
@@ -113,13 +113,13 @@ impl Body {
 }
 
 impl Rehearsing {
-    fn take_in(&mut self, Leg { lease, newest, start, steps, copies, .. }: Leg) {
+    fn take_in(&mut self, (Leg { lease, newest, start, steps, copies, .. }, came): (Leg, Instant)) {
         let known = &mut self.known;
         known.leases.push(lease);
         known.copies.extend(copies.into_iter().map(|(file, id)| (file, (id, lease))));
         if !steps.is_empty() {
             (self.newest, self.credit) = (newest.0, self.credit.saturating_sub(steps.len() as u32));
-            (known.start, known.taken, known.until) = (start, 0, Some(Instant::now() + TERM));
+            (known.start, known.taken, known.until) = (start, 0, Some(came + TERM));
             known.steps = steps.into_iter().map(|(query, fact)| (query, Some(viewed(lease, fact)))).collect();
         }
     }
