@@ -5,3 +5,35 @@ At `6ea925e`, three of six ordinary jobs kept only 3 to 21 of 480 separate cores
 The lab shows each of those rates alone, with guests that sleep. It has 24 cores that can compute, so it cannot show whether a whole job fills 500, how soon, or what limits it then.
 
 **Does each kind of job get 90% of 504 cores within 20 s from a home with eight, and where does the rest go?** 63 machines with eight cores, like the desktops of the target, are the fewest that answer it.
+
+## The first answer, at `b9d2b0f`
+Linux 7.3, `baseline = "x86-64-v3"`, a round trip of 2 ms or more, and tunnels that use the machines' own cores. The machines' speeds differ by half. **One run each**, with seed 31 and cold caches.
+Every job that ended had the results of a native run there, and no process was lost. The jobs are two waves of short processes, so their start and end weigh five times as much as in the target's.
+
+| job | size | turnaround, s | efficiency | 90% of the cores after, s | cores at work then | moves a worker | home: ms, trips, MB out for each |
+|---|---|---|---|---|---|---|---|
+| farm | 1,008 × 25 s × 100 MB | 55 | 0.891 | 3.5 | 491 | 1.23 | 20, 2, 0.4 |
+| scripts | 1,008 × 25 s × 100 MB | 67 | 0.748 | 10.5 | 488 | 1.09 | 75, 30, 0.5 |
+| table | 504 × 39 s × 200 MB | 62 | 0.631 | 7.5 | 494 | 1.01 | 27, 10, 0.9 |
+| ticker | 1,008 × 25 s × 100 MB | 87 | 0.568 | never | 400 | 1.73 | 123, 2,093, 1.2 |
+| imports | 1,008 × 28 s × 100 MB | 118 | 0.482 | 46 | 480 | 1.26 | 120, 99, 2.2 |
+| pool | 504 workers, 1,512 × 14 s × 100 MB | 87 | 0.475 | 49.5 | 450 | 1.09 | 107, 43, 21 |
+| pipelines | 1,008 × 12.5 s × 100 MB | cut off at 150 | none | never | 410 | 1.45 | 73, 134, 0.9 |
+
+Nothing collapses any more, and no thread of the keeper is the limit. The pipelines were cut off by a limit that was set too low: their longest process alone takes some 118 s on an average machine, and it was the only one left.
+
+- **Table** loses a quarter to its tail: with one wave, the job ends with its slowest host.
+- **Ticker** left all at once and unevenly. Some 700 processes wanted 400 cores beside 100 idle ones, and 673 moved from host to host for having lacked a core.
+- **Imports:** nothing left for 9 s, and 24 processes in the next ten. Then 650 guests slept for 25 s on 62 cold hosts, while home's CPU and link were not busy. Sleepers count as idle, so hosts got two for each core.
+- **Pool:** 86 workers took their first task at home, grew to 100 MB there, and left one a second while 70 cores stood idle.
+
+## Workers that wake at home
+The lab shows the pool's fault with no host at all: of 500 workers, 41 to 65 ran on a home with four cores, in four runs of six.
+When a pool wakes, all its workers are held and then tried anew. But a held one has the queue's lock, so those that are tried fall asleep, count as helpers, and let all the others in. Whoever got a task in the next second became a worker without being given a core.
+
+| option | running at home, of 500 |
+|---|---|
+| hold a *sleeper* when it allocates 16 MB or has computed for 30 ms, if home's cores are taken | 42 to 44. A wrong guess: most were on probation again |
+| **the same for a pool's worker on probation** | 4 to 6 |
+
+Simulated nights do not change by it: a median of 0.797 in the lab's and 0.883 on desktops, with and without. Their pools are too narrow.

@@ -254,3 +254,31 @@ fn a_guest_that_would_rather_be_on_its_full_home_keeps_its_order_to_leave_a_drai
     assert_eq!(job.scheduler.may_return_at_will(job.now, GUEST), Some(false));
     assert!(job.scheduler.is_to_move(GUEST));
 }
+
+/// A pool's workers sleep until they get their tasks. Returns how many then run on a home with four cores.
+fn running_once_a_pool_has_woken(allocates: bool) -> usize {
+    let (pids, mut now) = ((1..=40).map(Pid), Duration::ZERO);
+    let mut scheduler = Scheduler::new(now, Pid(0), Mode::Automatic, 4, 100 * HOME_BYTES);
+    for pid in pids.clone() {
+        scheduler.born(now, pid, Some(Pid(0)), Destination::Home);
+        scheduler.sampled(pid, Sample { at: STEP, ..Sample::default() });
+    }
+    now += 2 * STEP;
+    for pid in pids.clone() {
+        assert!(!scheduler.is_held(pid));
+        let cpu = if allocates { STEP / 100 } else { STEP };
+        scheduler.sampled(pid, Sample { at: now, cpu, runnable: 1, ..Sample::default() });
+        if allocates {
+            scheduler.allocates(now, pid, GROWN_BYTES);
+        }
+    }
+    if !allocates {
+        scheduler.poll(now);
+    }
+    pids.filter(|pid| !scheduler.is_held(*pid)).count()
+}
+
+#[test]
+fn workers_that_wake_on_a_busy_home_are_held_before_they_grow() {
+    assert_eq!([true, false].map(running_once_a_pool_has_woken), [8, 8]);
+}

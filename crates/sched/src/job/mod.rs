@@ -245,14 +245,16 @@ impl Scheduler {
     }
 
     /// A process at home, which has just been sampled, is about to allocate `bytes`. It is held at once, without an order,
-    /// if that ends a heavy start or home has no room.
+    /// if that ends a heavy start, begins work for which it has no core, or home has no room.
     pub fn allocates(&mut self, now: Duration, pid: Pid, bytes: u64) {
         let Some((process, kinds)) = self.table.get_mut(pid).filter(|_| self.mode.spreads()) else { return };
         process.meter.allocates(now, bytes);
         if process.has_heavy_start(kinds) && bytes >= WORK_ALLOCATION_BYTES {
             process.start.allocates(kinds[process.kind].start);
-            process.hold_if_started(now);
+        } else if process.has_slept_before_work(kinds) && bytes >= WORK_ALLOCATION_BYTES && now >= process.awake_until {
+            self.table.sleeper_begins_work(pid);
         }
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| _ = process.hold_if_started(now));
         self.grant_allocation(now, pid);
     }
 

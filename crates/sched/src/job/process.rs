@@ -212,6 +212,11 @@ impl Process {
         self.has_heavy_start(kinds) && (kind.venue != Venue::Hosts || !kind.start.has_known_end())
     }
 
+    /// A pool's workers are tried anew after they have all been held.
+    pub fn has_slept_before_work(&self, kinds: &Kinds) -> bool {
+        self.role == Role::Sleeper || self.role == Role::OnProbation && !kinds[self.kind].left_alone_until.is_zero()
+    }
+
     pub fn has_many_children(&self) -> bool {
         self.children >= MANY_CHILDREN
     }

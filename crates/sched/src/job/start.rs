@@ -73,7 +73,7 @@ pub(super) enum Start {
     },
     /// It has left before the end, with these trips and this CPU time at its first sample since.
     Away(Option<(u64, Duration)>),
-    /// It has just got as far as its sibling's start went, and should be held before it grows.
+    /// It has just got as far as its sibling's start went, or has woken to its work, and should be held before it grows.
     Ending,
     /// It has been held ever since.
     Fresh,

@@ -194,7 +194,29 @@ impl Table {
             && self.processes.values().rev().any(is_command)
     }
 
-    pub fn sampled(&mut self, pid: Pid, mut sample: Sample, core_fraction: Option<f32>) {
+    pub fn sampled(&mut self, pid: Pid, sample: Sample, core_fraction: Option<f32>) {
+        let was_sleeper = self.get(pid).is_some_and(|process| process.has_slept_before_work(&self.kinds));
+        self.observe(pid, sample, core_fraction);
+        if was_sleeper && self.get(pid).is_some_and(|process| process.role == Role::Worker) {
+            self.sleeper_begins_work(pid);
+        }
+    }
+
+    /// Nothing has given it a core. If home's are taken, it waits for one like a newborn, so that it can leave before it grows.
+    pub fn sleeper_begins_work(&mut self, pid: Pid) {
+        let is_awake = |process: &&Process| {
+            process.runs_at_home()
+                && process.meter.is_runnable()
+                && (process.role == Role::Worker || process.has_slept_before_work(&self.kinds))
+        };
+        let mut awake = self.processes.values().filter(is_awake);
+        let is_full = self.home.is_some_and(|home| awake.nth((home.slots + HOME_SLACK) as usize).is_some());
+        if let Some((process, _)) = self.get_mut(pid).filter(|(process, _)| is_full && process.is_home()) {
+            process.start = Start::Ending;
+        }
+    }
+
+    fn observe(&mut self, pid: Pid, mut sample: Sample, core_fraction: Option<f32>) {
         // Nothing else counts a short command's use of a core, or its wait for one.
         if sample.runnable == 0 && self.waits_for_command(pid) {
             sample.runnable = 1;
