@@ -47,3 +47,16 @@ The permission shows in two more places, and both go home: a signal stack under 
 | a shadow stack, `mseal`, `mlockall`, `PR_SET_MDWE`, `PR_SET_TSC`, `ARCH_SET_CPUID`, speculation control, tagged addresses, seccomp, Landlock, `personality`, a NUMA binding, a protection key, segments, ports, a second vDSO | the call is the use: it changes what later instructions or calls do |
 | `io_setup`, `userfaultfd`, `perf_event_open`, `memfd_secret` | an unused one could be treated like a ring. None of the programs that were tried makes one |
 | any of these that fails | the pin is set at the call's entry. Setting it at the exit would help a program that only probes |
+
+## Real programs
+`make check-physics`: six copies on three nodes of one core, so about 67% away is the most. One run each, on a busy machine without AMX. All results were the native ones.
+
+| | away | shuffled every 500 ms |
+|---|---|---|
+| Julia 1.12.5 | 54% | 63% |
+| PyTorch 2.14, eight copies of three times the length on four nodes | 75% | 75% |
+| JAX 0.10 | 65% | 84% |
+| ROOT 6.40 | 46% | 78% |
+| Apptainer 1.4.5 | 63% | 75% |
+
+The run of `Distributed` was never completed, and rootless Podman was not tried.

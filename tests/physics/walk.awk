@@ -1,5 +1,5 @@
 BEGIN {
     srand(ARGV[1])
-    for (i = 0; i < 20000000; i++) place += sin(rand())
+    for (i = 0; i < 30000000; i++) place += rand() - 0.5
     printf "%.17g\n", place
 }
