@@ -155,6 +155,17 @@ static void actions(void) {
                   CHECK(action.sa_handler == SIG_DFL)));
 }
 
+// Only home reads this clock, and the call first waits for the deputy to open the file.
+static void a_clock_of_homes(void) {
+    struct timespec time;
+    clockid_t clock;
+    EQ(clock_getcpuclockid(getppid(), &clock), 0);
+    warm("one");
+    burn_cpu(120 * MS);
+    OK(open("one", O_RDONLY));
+    OK(clock_gettime(clock, &time));
+}
+
 static void replace(void) {
     make_file("new", NEW);
     OK(rename("new", "changing"));
@@ -216,7 +227,7 @@ int main(void) {
     make_warm_file("one");
     make_warm_file("two");
     void (*parts[])(void) = {numbers_flags_and_positions, a_listing_goes_on_at_home, a_child_shares_them, a_full_table,
-                             any_close_gives_up_a_record_lock, threads, actions, a_lowered_limit};
+                             any_close_gives_up_a_record_lock, threads, actions, a_lowered_limit, a_clock_of_homes};
     for (int i = 0; i < COUNT(parts); i++) reap(IN_CHILD(warm("one"); parts[i]()));
     void (*changes[])(void) = {replace, forbid, rewrite};
     for (int i = 0; i < COUNT(changes); i++) reap(IN_CHILD(meet(changes[i])));

@@ -303,6 +303,10 @@ impl Body {
         let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
         let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
         let goes_home = matches!(request, Request::GoHome { .. });
+        // Or it would be looked at again, and sent twice.
+        if let State::Stalled(stall) = &thread.state {
+            thread.state = State::Notified(stall.notice().id);
+        }
         // It gets its number when it is sent.
         thread.unfinished = Some(Unfinished::AtHome(Outstanding {
             sequence: 0,
