@@ -13,7 +13,7 @@ use roam_os::canary::Canary;
 use roam_os::locked::Locked;
 use roam_os::writers::{self, Drops};
 use roam_protocol::image::FileId;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::mapped::{Identity, Mapped, Stamp, Version};
 use super::server::Remote;
@@ -162,15 +162,23 @@ impl Held {
     pub(super) async fn compare_pages(&self) {
         let Some(pages) = self.pages.get() else { return };
         let drops = Some(pages.drops.now());
-        while self.is_in_doubt() && pages.same_at.get() < drops && !pages.differ.get() {
-            self.begin_comparing();
-            drop(pages.comparing.lock().await);
+        loop {
+            let turn = pages.comparing.clone().lock_owned().await;
+            if !self.is_in_doubt() || pages.same_at.get() >= drops || pages.differ.get() {
+                return;
+            }
+            self.compare_in(turn);
         }
     }
 
+    /// Unless that is under way.
     pub(super) fn begin_comparing(&self) -> Option<()> {
+        self.compare_in(self.pages.get()?.comparing.clone().try_lock_owned().ok()?)
+    }
+
+    fn compare_in(&self, turn: OwnedMutexGuard<()>) -> Option<()> {
         let (pages, id, server) = (self.pages.get()?.clone(), self.copied.get()?, self.file.server.clone());
-        let (turn, drops) = (pages.comparing.clone().try_lock_owned().ok()?, pages.drops.now());
+        let drops = pages.drops.now();
         tokio::spawn(async move {
             let name = move |file: &Arc<File>| Ok(Blob::of(Place::file(file.clone(), id.len), id.audience)?.id);
             match server.unless_stalled(id.len, pages.opened.clone().run(name)).await {
