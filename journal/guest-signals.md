@@ -94,3 +94,6 @@ the runner would use them for as long as handlers make no call, and home would t
 
 ## Timers on a busy machine
 The 2,000 guests of the table under "Sleeps" kept 84% of their appends at db09240, and 89% and 90% later, while other labs ran. Their eight hosts then used 6.6 cores, and home 2.6 of its four. So that loss is probably queueing on hosts with 250 guests each.
+
+On the quiet machine, `roam-bench signals` at f948b765 handled 23,363 and 23,379 a second, and 0.99 and 0.97 of that at twice the load. A run with 1,000 guests, before that commit's changes, gave 23,423.
+One in a series that waited 137 s for the hypervisor gave 14,733. So the slow runs are probably the virtual machine's.

@@ -70,3 +70,5 @@ A home that is full has long passes anyway, so the rest helps only one that is n
 
 **The lab cannot offer 10 million.** An append and its 49 other calls take about 190 µs of the hosts: 45 parts in runners and 26 in guests, with no function of roam's above 1%. At that cost the target needs 38 cores for hosts, and there are 24.
 Without `--patch-libc` those cores make 0.48 million calls a second, at 44 µs each.
+
+Without the rest, f948b765 also reached 5.36 million, at 52 µs, and 0.46 million without the option. So the rest had gained no rate. A run with a two-core home was to show what a full home can take, but waited 914 s for the hypervisor, and says nothing.
