@@ -73,6 +73,11 @@ impl Case {
         cases
     }
 
+    /// Whether `roam move` may succeed before the point is reached. After the commit, home does not wait for its orders to be obeyed.
+    pub fn may_trail_its_move(&self) -> bool {
+        matches!(self.stage, Stage::Committed) && self.held != HOME
+    }
+
     /// Whether the process may go on after this fault, and whether it may be lost.
     pub fn fates(&self, fault: Fault) -> (bool, bool) {
         let places = match self.stage {

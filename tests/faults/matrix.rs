@@ -53,6 +53,7 @@ impl<'lab> Subject<'lab> {
     pub fn wait_at_point(&self) {
         wait_until(&format!("{:?} to get there", self.case), PATIENCE, || {
             let ended = self.mover.as_ref().filter(|mover| !mover.is_running());
+            let ended = ended.filter(|mover| mover.wait().code != 0 || !self.case.may_trail_its_move());
             self.hold.is_reached() || ended.is_some_and(|mover| panic!("{:?}: {:?}", self.case, mover.wait()))
         });
     }
