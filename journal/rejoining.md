@@ -38,10 +38,12 @@ Each body's own timer still stops it. The runner now looks at that timer just be
 - Wrong guess: that a resumption which fails after TLS is up is rare enough to be final. A second outage at that step outlasted the runner's 10 s of patience for a greeting, and cost a replay.
   Now only a refusal is final, and attempts are numbered so that a late greeting cannot displace a newer one.
 
+- With home's interface down for 40 s, its kernel had dropped the connection, so waiting for TCP alone would not have done. The process rejoined in the middle of 3 MB reads and writes, with the right checksum.
+
 ## Tests whose expectation changed
 - `three-outages-kill`, `replays-stuck-at-home` and `home-outage-kills-recoverable` are about replays after an outage. They now set `outage_seconds = 0`, and are otherwise as they were.
 - `recovery::a_host_that_was_only_paused_` looked for the runner's pending SIGKILL, and now looks for the body's pending stop. `rejoining_matrix::a_paused_host_comes_back` shows that the woken runner does not release it.
-- The checker lets a body sit out a fault only under the flag, if home was parted from two nodes or more, and the process was listed as recovering within 10 s.
+- The checker lets a body sit out a fault only under the flag, if home was parted from three nodes or from both of two, and the process was listed as recovering within 10 s.
 
 ## Not done
 - A single host that is back during the replay loses, although its body is further on.

@@ -55,14 +55,16 @@ pub fn was_under_way(history: &History, process: &Process, from: Time, to: Time)
 }
 
 /// Whether its body may sit out this pause or cut. The process must be listed as recovering in time, and the fault must be
-/// part of an outage: by then, home has been parted from a second node too.
+/// part of an outage: by then, home has been parted from three nodes, or from both of two.
 pub fn may_rejoin(history: &History, process: &Process, blow: &Blow) -> bool {
     let home = process.lane.home.node;
     let deadline = history.deadline(home, blow.struck, LIMIT_SECONDS);
     let concurrent = || history.blows().filter(|other| other.begun < deadline && blow.begun < other.mended);
     let nodes = BTreeSet::from_iter(history.record.scans.keys().map(|boot| boot.node).filter(|node| *node != home));
-    let mut parted = nodes.into_iter().filter(|node| concurrent().any(|other| other.fault.separates(home, *node)));
-    history.record.run.recover && was_listed(history, process, blow.struck, deadline) && parted.nth(1).is_some()
+    let parted = nodes.iter().filter(|node| concurrent().any(|other| other.fault.separates(home, **node))).count();
+    history.record.run.recover
+        && was_listed(history, process, blow.struck, deadline)
+        && parted >= nodes.len().clamp(2, 3)
 }
 
 /// Whether a loss that was seen at `seen` came at the end of a replay: the last listing that had the process alive
