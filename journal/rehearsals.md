@@ -24,6 +24,7 @@ The leased view has the same gap, of a trip.
 
 **The deputy gets the keeper's very opening.** By name, a server could refuse it or give another file, and catching up must not fail. So the keeper holds each rehearsed file for up to a second, even one that the process never opens.
 NFS and libfuse keep a deleted file that is open under a hidden name, and `rm -r` then fails. That is why only files are opened that the user cannot delete.
+And the keeper closes its descriptor before the deputy goes on, since it would keep a `flock` alive.
 
 The view's order cannot serve as the forecast. It has each query once, and Python asks for a package's folder before each import. So *routes* have the repeats, and a process that strays is found again by its next rare query.
 

@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -29,6 +30,7 @@ static void start(const char *folder) {
         if (len > 0 && number % 70 == 69) {
             int twin = dup(file);
             add(fcntl(twin, F_GETFL)), add(lseek(twin, 0, SEEK_CUR)), close(twin);
+            add(flock(file, LOCK_EX)), close(file), add(flock(file = open(path, O_RDONLY), LOCK_EX | LOCK_NB));
         }
         close(file);
         if (number % 40) continue;

@@ -7,7 +7,7 @@ use std::borrow::Borrow;
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::{LazyLock, mpsc};
 
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
@@ -75,6 +75,15 @@ impl<T: Send> Drop for DropLater<T> {
     fn drop(&mut self) {
         let value = self.0.take();
         post(move || drop(value));
+    }
+}
+
+impl HeldFile {
+    /// Closes the file for all who share this, and leaves them a descriptor of nothing. That can wait for its server.
+    pub fn let_go(&self) -> io::Result<()> {
+        let nothing = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?;
+        // SAFETY: the number stays this value's own, and open.
+        crate::check(unsafe { libc::dup3(nothing.as_raw_fd(), self.as_raw_fd(), libc::O_CLOEXEC) }.into()).map(drop)
     }
 }
 

@@ -114,6 +114,14 @@ impl Owed {
         })
     }
 
+    /// The file that the queue opens and does not close.
+    pub fn left_open(&self) -> Option<HeldId> {
+        match self.calls.iter().rfind(|call| matches!(call, Deferred::Open { .. } | Deferred::Close { .. }))? {
+            Deferred::Open { file, .. } => Some(*file),
+            _ => None,
+        }
+    }
+
     pub fn opened(&self) -> impl Iterator<Item = HeldId> {
         self.opens().map(|(_, file, _)| file)
     }

@@ -63,7 +63,7 @@ pub struct CacheServer {
     thread: OnceLock<Option<Handle>>,
     inputs: input::Inputs,
     loans: Arc<loans::Loans>,
-    rehearsals: Arc<rehearsals::Rehearsals>,
+    pub rehearsals: Arc<rehearsals::Rehearsals>,
 }
 
 #[derive(Default)]

@@ -135,6 +135,13 @@ impl Rehearsals {
         self.state.lock().files.get(&id)?.upgrade()
     }
 
+    /// A deputy now has this opening. The keeper's descriptor would keep a `flock` of it alive after the deputy's `close`.
+    pub async fn hand_over(&self, id: HeldId) {
+        if let Some(file) = self.held(id) {
+            let _ = self.servers.unless_stalled(0, self.servers.run(move || file.let_go())).await;
+        }
+    }
+
     pub fn source(&self, name: CacheLease) -> Option<Arc<Source>> {
         self.state.lock().sources.get(&name)?.upgrade()
     }

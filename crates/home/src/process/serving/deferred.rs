@@ -128,6 +128,9 @@ impl Process {
             }
             made => made?,
         }
+        if let Some(file) = owed.left_open() {
+            self.job.cache.rehearsals.hand_over(file).await;
+        }
         let mut sources = owed.sources.iter();
         for call in &owed.calls {
             match call {
