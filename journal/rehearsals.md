@@ -20,7 +20,10 @@ Three more rules came from asking what a leg's own answers can tell:
 - So does a further step while a rehearsed file is open.
 
 The clock is the one source that does not end a leg, since Python reads it in each import. A leg is made in 50 ms and used for 100 ms, so two processes that compare clocks can find an answer that old.
-The leased view has the same gap, of a trip.
+The leased view's gap is only a trip.
+
+**So rehearsals are off by default**, and `--look-ahead` turns them on. They were the default at first, but a second reading pointed out that this breaks NFS's close-to-open rule. To be exact, a leg would have to end at each
+reading of a clock and each sleep. The stub can be made to trap those (`CLOCKS_CLOSED`). By estimate that leaves about 1,000 trips a start. It was not built.
 
 **The deputy gets the keeper's very opening.** By name, a server could refuse it or give another file, and catching up must not fail. So the keeper holds each rehearsed file for up to a second, even one that the process never opens.
 NFS and libfuse keep a deleted file that is open under a hidden name, and `rm -r` then fails. That is why only files are opened that the user cannot delete.

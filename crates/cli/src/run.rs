@@ -66,6 +66,9 @@ pub struct Run {
     /// Speed up very frequent calls away, such as getrusage, by patching the C library. A program that reads that code sees the patches
     #[arg(long)]
     patch_libc: bool,
+    /// Speed up the start of software on NFS, CVMFS or an overlay. Opens and stats there may then be 0.15 s out of date
+    #[arg(long)]
+    look_ahead: bool,
     /// Say nothing on the terminal when a process is lost, or when the job ends
     #[arg(long, short, env = "ROAM_QUIET", value_parser = clap::builder::FalseyValueParser::new())]
     quiet: bool,
@@ -119,6 +122,7 @@ impl Run {
             memory_bytes: self.memory,
             max_cores: self.max_cores,
             patches_libc: self.patch_libc,
+            looks_ahead: self.look_ahead,
             lacks_landlock: !roam_os::landlocked::may_be_landlocked(),
         };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
@@ -187,6 +191,7 @@ impl Run {
             ("--memory", self.memory <= job.memory_bytes),
             ("--cpus", has_cpus),
             ("--patch-libc", self.patch_libc <= job.patches_libc),
+            ("--look-ahead", self.look_ahead <= job.looks_ahead),
             ("--on", self.on.is_none() || self.on.clone().map(NodeId) == job.on),
             ("--shuffle", self.shuffle.is_none() || self.shuffle == job.shuffle_ms),
         ];

@@ -90,7 +90,8 @@ impl Job {
         identity.read_files_in_background();
         let inotify = Arc::<Inotify>::default();
         let files = Arc::new(Files::new(inotify.clone()));
-        let cache = Arc::new(CacheServer::new(inotify, files.clone(), spec.recovery.is_some()));
+        let cache =
+            Arc::new(CacheServer::new(inotify, files.clone(), spec.recovery.is_some(), spec.options.looks_ahead));
         let links = Links::new(link::Shared {
             identity: identity.clone(),
             key: spec.key,

@@ -32,6 +32,9 @@ pub struct RunOptions {
     pub memory_bytes: Option<u64>,
     pub max_cores: Option<u32>,
     pub patches_libc: bool,
+    /// Allows `rehearsal`, with which Python starts from a server in 230 trips instead of 7,400. It is off by default, since by
+    /// the clock an answer can be older than a native one. It is for jobs whose servers' files do not change (journal/rehearsals.md).
+    pub looks_ahead: bool,
     /// `None` leaves it to the site.
     pub recover: Option<bool>,
     /// The folders to which it is confined, if there are any. `None` leaves it to the site.

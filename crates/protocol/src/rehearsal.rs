@@ -1,8 +1,10 @@
 //! Paths on servers and overlays, which can change without an event and so get no cache lease.
 //!
 //! The keeper *rehearses* the calls that a process is about to make: it makes them for real, for that process alone, a *leg* of
-//! some thirty at a time. The answers hold until the process next learns anything from home. Until then nothing can tell it
-//! that its calls were made a moment early. The keeper knows what comes next from the *routes* that earlier processes have taken.
+//! some thirty at a time. The answers hold until the process next learns anything from home. Until then only a clock can tell it
+//! that its calls were made a moment early, which is why this takes `--look-ahead`.
+//!
+//! The keeper knows what comes next from the *routes* that earlier processes have taken.
 
 use std::time::Duration;
 

@@ -80,11 +80,11 @@ struct State {
 }
 
 impl CacheServer {
-    pub fn new(inotify: Arc<Inotify>, files: Arc<Files>, is_logged: bool) -> Self {
+    pub fn new(inotify: Arc<Inotify>, files: Arc<Files>, is_logged: bool, looks_ahead: bool) -> Self {
         let state = State { kept: is_logged.then(KeptFiles::default), ..State::default() }.into();
         Self {
             loans: loans::Loans::new(inotify.clone()),
-            rehearsals: rehearsals::Rehearsals::new(files.clone()),
+            rehearsals: rehearsals::Rehearsals::new(files.clone(), looks_ahead),
             inotify,
             files,
             state,

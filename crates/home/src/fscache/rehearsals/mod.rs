@@ -42,6 +42,7 @@ const POLL: Duration = Duration::from_millis(10);
 const IDLE: Duration = Duration::from_secs(20);
 
 pub struct Rehearsals {
+    are_allowed: bool,
     files: Arc<Files>,
     /// Stands for whichever servers the paths lead to.
     servers: Arc<FileServer>,
@@ -92,8 +93,8 @@ enum Progress {
 }
 
 impl Rehearsals {
-    pub fn new(files: Arc<Files>) -> Arc<Self> {
-        Arc::new(Self { files, servers: FileServers::default().of(0), state: Mutex::default() })
+    pub fn new(files: Arc<Files>, are_allowed: bool) -> Arc<Self> {
+        Arc::new(Self { are_allowed, files, servers: FileServers::default().of(0), state: Mutex::default() })
     }
 
     /// `send` queues the leg for the host.
@@ -104,6 +105,7 @@ impl Rehearsals {
         (query, request): (&Query, LegRequest),
         send: impl FnOnce(Leg) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        ensure!(self.are_allowed, "the job has not asked for rehearsals");
         let props = self.state.lock().begin(host);
         let (start, steps, piece, copies) = Default::default();
         let mut leg = Leg { lease: props.lease, newest: actor.newest_lease, start, steps, piece, copies };
