@@ -28,22 +28,26 @@ So the keeper notes what a program has at its exec, and distrusts all of its pip
 
 **The JVM's counters** are there for `jstat` to see, so putting them back is right only if nobody has looked. inotify does not report a mapping, only the open, and a starting JVM may open the files of all others to clean up.
 But a mapping or a read changes the time of access, and pagemap says whether another process maps the pages. A reader with `O_NOATIME` is not noticed.
-Two wrong guesses cost Java 0 recoveries in 3 at first. One was that a store changes the file's time of change, which on a tmpfs it need not; the keeper now does that itself. The real cause was the other:
-that `FileServer::is_local` is known for a file that nobody holds.
+Java was at first recovered in 0 crashes of 3. The first guess was that on a tmpfs a store need not count as a change, after which Linux notes no further access. The keeper now marks the file as changed itself, but that did not help.
+The cause was that `FileServer::is_local` says no for a file system that nobody has asked yet.
 
 **A thread of the image that has ended** is an effect, since only a privileged call could give a new one its ID.
 
 ## One replay comes first
 A rewound process has stood still for the time that was lost, so work that a clock ends gets less far. A replay gives that work back, and was promised to. So one replay is tried, with less patience:
-half a second of stalling in all, and twice the CPU time of the entries so far. That costs the four runtimes 0.3 to 3 s. Without those limits a replay of Java spent 23 s on each try, dropping one unasked clock reading every 100 ms.
+half a second of stalling in all, and twice the CPU time of the entries so far. That costs the four runtimes 0.3 to 3 s. Without those limits a replay of Java spent 23 s on each try. It drops only one unasked clock reading every 100 ms.
 
 ## When to take an image
 | rule | why |
 |---|---|
 | only for threads that have taken 32 turns at clocks and timeouts | every numpy process has idle threads, and would pay for an image that its replay does not need. Readings of the cycle counter do not count |
-| after 100 ms without an effect, and up to 700 ms as the budget runs out | with a fixed pause, a JVM spent the budget for 15 images in 3 s |
+| after 100 ms without an effect, and up to 700 ms as the budget runs out | with a fixed pause, a JVM whose images were all in vain took seven in 1.2 s |
 | not while a file has just been opened | the JVM had a cgroup file open at an image. Its close was an effect, and so seemed every later use of that number, so no pause ever came |
 | 2 MB a second, with 240 MB in advance | a freeze of 0.2% of the time, and 3% of a 1 Gbit/s link for the two copies |
+
+## The result
+`roam-bench racing --runs 4 --delay none`, with nine nodes on five cores: Go, Java, node and Python were each recovered in 4 crashes of 4, with their native answers. Each crash came after 1 to 6 s of computing.
+That is too few to show the target of 19 in 20, and leaves out the start.
 
 ## What is left
 - The time from an effect until the next image is stored, and programs whose effects never pause. `tests/cases/replay-lock-order` prints the outcome of its race and is killed at once. Only an image before the write would cure it.
