@@ -56,4 +56,4 @@ That is too few to show the target of 19 in 20, and leaves out the start.
 - JAX and PyTorch were not tried. A loader's workers write to pipes and shared memory all the time.
 
 ## Tests
-`rewinding::` has a program that no replay can follow, with each thing that is put back and seven effects that must forbid it. `make bench BENCH=racing` counts recoveries of the real runtimes.
+`rewinding::` has a program that no replay can follow, with each thing that is put back and eight effects that must forbid it. `make bench BENCH=racing` counts recoveries of the real runtimes.

@@ -63,7 +63,9 @@ fn home_puts_back_positions_descriptors_pipes_masks_signals_and_threads() {
 #[test]
 fn no_process_is_rewound_past_an_effect() {
     let lab = Lab::builder(3).cpus(2).up();
-    for effect in ["write", "shared-position", "close", "edge", "store", "read-into-shared", "signal"] {
+    let reader = lab.node(0).spawn("ln -s /proc/$$/fd/0 foreign; echo linked; exec cat");
+    reader.next_line();
+    for effect in ["write", "foreign-pipe", "shared-position", "close", "edge", "store", "read-into-shared", "signal"] {
         let (job, pid) = go_on_n1(&lab, effect);
         lose_for_good(&lab, &job, pid, effect);
     }

@@ -8,7 +8,7 @@
 
 enum { MARK = 40 };
 
-static int own_file, shared_file, own_pipe[2], counter, levels, edges;
+static int own_file, shared_file, own_pipe[2], foreign_pipe, counter, levels, edges;
 static long *shared_word;
 static atomic_int is_over;
 
@@ -68,6 +68,7 @@ static void have_effect(const char *effect) {
     if (!strcmp(effect, "write")) put(STDOUT_FILENO, "written\n");
     if (!strcmp(effect, "shared-position")) expect(shared_file, "abc");
     if (!strcmp(effect, "close")) OK(close(shared_file)), OK(open("own", O_RDONLY));
+    if (!strcmp(effect, "foreign-pipe")) put(foreign_pipe, "x");
     if (!strcmp(effect, "edge")) EQ(epoll_wait(edges, &event, 1, 0), 1);
     if (!strcmp(effect, "store") || !strcmp(effect, "counters")) EQ(++*shared_word, 1);
     if (!strcmp(effect, "read-into-shared")) EQ(*shared_word, 0), EQ(pread(own_file, shared_word, 1, 0), 1);
@@ -78,6 +79,7 @@ int main(int count, char **arguments) {
     const char *effect = count > 1 ? arguments[1] : "";
     own_file = OK(open("own", O_RDONLY)), shared_file = OK(open("shared", O_RDONLY));
     OK(pipe(own_pipe));
+    if (!strcmp(effect, "foreign-pipe")) foreign_pipe = OK(open("foreign", O_WRONLY));
     counter = OK(eventfd(0, 0)), levels = poll_of(own_pipe[0], EPOLLIN), edges = poll_of(own_pipe[1], EPOLLOUT | EPOLLET);
     while (OK(dup(shared_file)) < MARK - 1) {}
     shared_word = OK(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));

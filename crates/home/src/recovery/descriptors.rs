@@ -55,7 +55,7 @@ impl SharedChannels {
 impl Descriptors {
     /// For a process that stands still, and shares the positions of `unshared` with no other.
     pub fn of(process: &Task, unshared: &[i32], shared: &SharedChannels) -> Option<Self> {
-        let mut all = Self::default();
+        let (mut all, mut pipe_ends) = (Self::default(), Vec::new());
         for number in numbers(process)? {
             let text = process.read_as_its_user(&format!("fdinfo/{number}"), INFO_LIMIT_BYTES).ok()?;
             let (info, name) = (Fields::from_text(&text), name(process, number).ok()?);
@@ -78,6 +78,15 @@ impl Descriptors {
             };
             all.has_locks |= String::from_utf8_lossy(&text).contains(" POSIX ");
             all.kinds.insert(number, kind);
+            if name.starts_with("pipe:") {
+                pipe_ends.push((number, name, info.number("flags", 8) as i32 & libc::O_ACCMODE));
+            }
+        }
+        // It may have opened a single end of another's pipe under /proc.
+        for (number, name, mode) in &pipe_ends {
+            if !pipe_ends.iter().any(|(_, other, other_mode)| other == name && other_mode != mode) {
+                all.kinds.insert(*number, Kind::Other);
+            }
         }
         Some(all)
     }

@@ -84,6 +84,7 @@ impl Process {
                 self.share_channels();
             }
             Some(Exposure::ToCache) => {
+                self.share_channels();
                 self.job.cache.stop();
                 Box::pin(self.job.cache.let_go()).await
             }
