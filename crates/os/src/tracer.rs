@@ -285,7 +285,6 @@ impl Tracer {
             if sweeps_now {
                 while self.collect_one(None) {}
             }
-            let_tasks_run().await;
         }
     }
 
