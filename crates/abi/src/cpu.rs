@@ -194,6 +194,8 @@ impl CpuClock {
 pub mod frame {
     pub const RESTORER: u64 = 0;
     pub const CONTEXT: u64 = 8;
+    /// The signal stack's size follows them.
+    pub const STACK_FLAGS: u64 = CONTEXT + 24;
     pub const RAX: u64 = CONTEXT + 40 + 13 * 8;
     /// `rip` follows it.
     pub const RSP: u64 = CONTEXT + 40 + 15 * 8;

@@ -86,7 +86,6 @@ pub async fn complete(thread: &Tracee, shown: Stack) -> io::Result<Stack> {
 
 /// Has the thread enter its handler for the SIGTRAP of a single step.
 async fn flags_in_frame(thread: &Tracee, own: Registers) -> io::Result<u64> {
-    const STACK_FLAGS: u64 = frame::CONTEXT + 24;
     let mut passed = 0;
     thread.set_real_mask(!signal_bit(libc::SIGTRAP))?;
     while passed != libc::SIGTRAP {
@@ -104,7 +103,7 @@ async fn flags_in_frame(thread: &Tracee, own: Registers) -> io::Result<u64> {
     if !is_steps {
         return Err(io::Error::other("it has a signal stack and a pending SIGTRAP"));
     }
-    thread.read_words(thread.registers()?.rsp + STACK_FLAGS).map(|[flags]| flags as u32 as u64)
+    thread.read_words(thread.registers()?.rsp + frame::STACK_FLAGS).map(|[flags]| flags as u32 as u64)
 }
 
 pub fn can_travel(stack: Stack) -> bool {

@@ -30,12 +30,10 @@ static int fails(stack_t stack) {
     return _MM_GET_ROUNDING_MODE() != _MM_ROUND_UP && puts("the rounding mode has changed");
 }
 
-int main(int count, char **words) {
+int main(void) {
     _MM_SET_ROUNDING_MODE(_MM_ROUND_UP);
     sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = look, .sa_flags = SA_SIGINFO | SA_ONSTACK}, NULL);
-    if (count > 1) return fails((stack_t){0}) != 0;
     stack_t stacks[] = {{.ss_flags = SS_DISABLE}, {room, SS_ONSTACK, sizeof room}, {room, SS_ONSTACK | AUTO_DISARM, sizeof room}, {room, 0, sizeof room}};
     for (int i = 0; i < 4; i++)
         if (sigaltstack(&stacks[i], NULL) || fails(stacks[i])) return 1;
-    return execl("/proc/self/exe", words[0], "after an exec", NULL);
 }

@@ -61,6 +61,11 @@ impl Body {
             };
             correct(frame::RESTORER, &[signal.restorer])?;
             correct(frame::OLD_MASK, &[mask])?;
+            if self.threads[&tid].lacks_empty_signal_stack
+                && tracee.read_words(entered.rsp + frame::STACK_FLAGS).is_ok_and(|[_, size]| size == 0)
+            {
+                correct(frame::STACK_FLAGS, &[0])?;
+            }
             correct(frame::MASK, &[&[mask], signal.info.0.as_slice()].concat())?;
             tracee.set_registers(Registers { rip: signal.handler, rdi: signal.info.signal() as u64, ..entered })?;
         }

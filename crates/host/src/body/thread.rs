@@ -39,6 +39,8 @@ pub(super) struct Thread {
     pub next_tick_ns: Option<u64>,
     /// The signal stack whose flags its deputy thread has been given for an exec.
     pub told_signal_stack: Option<[u64; 3]>,
+    /// It is a vfork child, and was born with a disabled one instead.
+    pub lacks_empty_signal_stack: bool,
     pub scopes: Scopes,
     pub job_stopped: bool,
     /// A CPU timer has expired, and the thread asks home for its signals before it goes on.
@@ -91,6 +93,7 @@ impl Thread {
             calm_sleeps: 0,
             next_tick_ns: None,
             told_signal_stack: None,
+            lacks_empty_signal_stack: false,
             scopes: Scopes::default(),
             job_stopped: false,
             awaits_timer_signal: false,

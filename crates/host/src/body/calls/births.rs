@@ -3,9 +3,7 @@
 use anyhow::Context;
 use roam_abi::cpu::{Registers, words_of};
 use roam_faults::point;
-use roam_image::script::Script;
-use roam_image::signal_stack::{self, Stack};
-use roam_image::thread;
+use roam_image::{signal_stack, thread};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Request};
@@ -39,8 +37,6 @@ pub struct Birth {
     parent_tid: u64,
     stack_top: u64,
     tls: u64,
-    /// For a vfork: the parent's, which Linux would pass on only to a child that it waits for.
-    signal_stack: Option<Stack>,
 }
 
 impl Birth {
@@ -57,7 +53,6 @@ impl Birth {
                     parent_tid,
                     stack_top,
                     tls,
-                    signal_stack: None,
                 }
             }
             _ => {
@@ -67,8 +62,7 @@ impl Birth {
                 let is_plain =
                     words[8..].iter().all(|word| *word == 0) && flags & EXIT_SIGNAL == 0 && (stack == 0) == (len == 0);
                 (is_plain && signal <= 64 && (signal == 0 || flags & THREAD == 0)).then_some(())?;
-                let stack_top = stack.wrapping_add(len);
-                Self { flags: flags | signal, child_tid, parent_tid, stack_top, tls, signal_stack: None }
+                Self { flags: flags | signal, child_tid, parent_tid, stack_top: stack.wrapping_add(len), tls }
             }
         };
         let is_known = birth.flags & !(VM | VFORK | THREAD | SET_TLS | EXIT_SIGNAL | TID_WORDS | AT_HOME) == 0;
@@ -79,7 +73,7 @@ impl Birth {
 }
 
 impl Body {
-    pub async fn on_clone(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
+    pub fn on_clone(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         let is_vfork_child = self.threads[&tid].group != self.pid;
         match Birth::read(&self.tracee(tid)?, nr, args) {
             _ if self.session.sandbox.is_full() => {
@@ -101,19 +95,9 @@ impl Body {
             Some(birth) if birth.flags & VM == 0 && self.log.is_on() => {
                 self.refuse(tid, nr, "is made at home under --recover")
             }
-            Some(birth) if !is_vfork_child && birth.flags & VFORK != 0 => self.on_vfork(tid, nr, birth).await,
             Some(birth) if !is_vfork_child => self.ask(tid, Request::Clone { flags: birth.flags }, Then::Clone(birth)),
             _ => self.refuse(tid, nr, "makes an unusual kind of child"),
         }
-    }
-
-    async fn on_vfork(&mut self, tid: Pid, nr: u64, birth: Birth) -> anyhow::Result<()> {
-        self.park(tid).await?;
-        let stack = self.signal_stack_of(self.threads[&tid].tracee()).await?;
-        if stack == signal_stack::EMPTY {
-            return self.refuse(tid, nr, "passes on a state of its signal stack that no call can set");
-        }
-        self.ask(tid, Request::Clone { flags: birth.flags }, Then::Clone(Birth { signal_stack: Some(stack), ..birth }))
     }
 
     /// Returns `None` if the call is to be made again at home.
@@ -153,10 +137,8 @@ impl Body {
         registers.fs_base = if birth.flags & SET_TLS != 0 { birth.tls } else { registers.fs_base };
         child.tracee().set_registers(registers)?;
         child.told_signal_stack = (birth.flags & VM != 0).then_some(signal_stack::DISABLED);
-        if let Some(stack) = birth.signal_stack.filter(|stack| *stack != signal_stack::DISABLED) {
-            let mut script = Script::default();
-            signal_stack::restore(&mut script, stack);
-            session.runner.watchdog.hurry_in(child.tracee(), async { Ok(script.run(child.tracee()).await?) }).await?;
+        if birth.flags & VFORK != 0 {
+            self.pass_on_signal_stack(&parent, &mut child).await?;
         }
 
         point("body-forked", self.pid).await;

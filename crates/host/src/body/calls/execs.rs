@@ -2,23 +2,27 @@
 
 use roam_abi::cpu::bytes_of;
 use roam_faults::point;
-use roam_image::signal_stack::{self, EMPTY};
+use roam_image::script::Script;
+use roam_image::signal_stack::{self, DISABLED, EMPTY};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::Request;
 use roam_protocol::marshal::Packet;
 
 use super::Then;
-use crate::body::Body;
+use crate::body::{Body, Thread};
 
 impl Body {
     /// An exec keeps the flags of the thread's signal stack, so the deputy thread is given them first.
     pub(super) async fn on_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         self.park(tid).await?;
-        let stack = self.signal_stack_of(self.threads[&tid].tracee()).await?;
+        let mut stack = self.signal_stack_of(self.threads[&tid].tracee()).await?;
         // An empty one has been so since the last exec, and so has the deputy's.
         if stack == EMPTY {
             return self.send_exec(tid, nr, args).await;
+        }
+        if stack == DISABLED && self.threads[&tid].lacks_empty_signal_stack {
+            stack = EMPTY;
         }
         // A replay may begin between two tries, and has to make the same calls.
         let is_told = !self.log.is_on() && self.thread(tid)?.told_signal_stack == Some(stack);
@@ -30,7 +34,18 @@ impl Body {
         self.ask(tid, Request::Packet(packet), Then::Exec(stack))
     }
 
-    pub(super) async fn signal_stack_of(&self, thread: &Tracee) -> anyhow::Result<signal_stack::Stack> {
+    /// Linux does this only for a vfork child that it waits for. Both threads are parked.
+    pub(super) async fn pass_on_signal_stack(&self, parent: &Tracee, child: &mut Thread) -> anyhow::Result<()> {
+        let (stack, mut script) = (self.signal_stack_of(parent).await?, Script::default());
+        child.lacks_empty_signal_stack = stack == EMPTY;
+        if stack != DISABLED {
+            signal_stack::restore(&mut script, stack);
+        }
+        let restored = async { Ok(script.run(child.tracee()).await.map(drop)?) };
+        self.session.runner.watchdog.hurry_in(child.tracee(), restored).await
+    }
+
+    async fn signal_stack_of(&self, thread: &Tracee) -> anyhow::Result<signal_stack::Stack> {
         self.session.runner.watchdog.hurry_in(thread, async { Ok(signal_stack::of(thread).await?) }).await
     }
 

@@ -192,7 +192,7 @@ impl Body {
             Duty::Detach => self.on_detach(tid, args),
             Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
-            Duty::Clone => self.on_clone(tid, nr, args).await,
+            Duty::Clone => self.on_clone(tid, nr, args),
             // They survive an exec, and the deputy does not have them.
             Duty::Exec if self.is_own_thread(tid) && self.cpu_timers.is_any_set() => {
                 self.refuse(tid, nr, "has to keep its CPU timers")
