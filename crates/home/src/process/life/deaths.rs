@@ -260,6 +260,10 @@ impl Process {
             return self.take_back_memory(tid).await;
         }
         self.placing.ended(cpu_ns);
+        // Placement has forgotten the process, and would never release a vfork child that is held with it.
+        if !self.threads.is_empty() {
+            self.end_hold();
+        }
         self.job.reports.ended(&self.record, cpu_ns, code);
         let _accounts = self.job.accounts.lock();
         self.job.accounts.settle(tid);
