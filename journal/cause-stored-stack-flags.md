@@ -54,8 +54,10 @@ Stopping each `sigaltstack` instead would have been less code. But it costs ever
 | option for a parent with zeros | verdict |
 |---|---|
 | A real vfork by a go-between, which is then killed | Not built. It would do on a host, but at home the parent would get the go-between's SIGCHLD |
-| Pretend zeros in calls, frames, forks and execs | Not built. Both tracers would need it, since the child can come home |
-| Make that vfork at home | **Chosen**, with `roam run` now disabling its own stack first. So a job begins as if a second thread had started it |
+| Make that vfork at home | Exact, and built. But awk has a signal stack, so the shell that it starts came home for each command, and `real_programs::awk_gives_native_results` failed. Taken out |
+| Pretend zeros in calls, frames, forks and execs | **Chosen, in part**: the runner does so for frames and for the exec. And `roam run` now disables its own stack first, so a job begins as if a second thread had started it |
 
-**Cost.** A vfork away takes one more stop on its host, and its exec one round trip less. An exec after a fork away takes one round trip more.
-A program that was started, inside the job, by one that had a signal stack, such as `uv` or `cargo`, comes home for each vfork. None of these was timed.
+**Still wrong** (`tests/cases/vfork-stack-flags`), for a vfork child that is born away, of a program that was started inside the job by one with a signal stack. Its `sigaltstack` of all zeros gives ENOMEM, and one that disables its stack goes unnoticed.
+If it comes home before its exec, it and its new program have `SS_DISABLE`. The cure is to stop its `sigaltstack` on a host, and to have the keeper pretend too. It is not built.
+
+**Cost.** A vfork away takes one more stop on its host, and as a rule its exec one round trip less. An exec after a fork away takes one round trip more. Neither was timed.

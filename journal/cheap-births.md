@@ -104,3 +104,16 @@ A thread costs nine stops, against four at 6ea925e. Four of the new ones are for
 - **Leaving the ring one record behind while its thread is awake**, so that the kernel sends no interrupt: 116 to 120 scripts a second against 118 to 120, and 778 to 867 births against 799 to 819. The threads sleep between most stops anyway. It is on the branch `lagging-ring`.
 - **Telling the loader's and the locales' opens by the low bits of their address.** An `fopen` with the modes `c` and `e` makes the same call from the same place. Not built.
 - **Building a newborn from its exec rather than from an image.** The deputy, its segment and the look for obstacles are needed either way. What would go is `smaps`, the files' identities and the pages: 0.4 of 8 ms. Not built.
+
+## The second result
+A quiet machine with 32 cores, as above; the two versions in turn. The second row lacks the early offer of descriptors, and the later work on the leased view.
+
+| | births | ms of home | scripts | ms of home | of the keeper |
+|---|---|---|---|---|---|
+| before (c36df183) | 763, 773, 833 | 7.7 to 8.6 | 104, 111, 115 | 60 to 66 | 28 to 31 |
+| after | 778, 821, 867 | 7.4 to 8.4 | 77, 116, 120 | 55; 75 | 23; 32 |
+
+During the run with 77, the hypervisor withheld 217 s of CPU time, and the bare kernel's rate fell by a quarter too.
+
+**Both targets are still missed by more than a factor of two**, and the bound is still home's CPU time. No step of a birth is over 0.2 ms: it has some 25 stops, ten messages each way and sixty files under `/proc`, and a fifth of its time goes to wake-ups.
+The tracing threads are at most 35 to 60% busy, and sleep between most stops. Next to try are fewer of them, and letting one wait in `waitid` while it has nothing but stops to expect.

@@ -96,3 +96,8 @@ of libraries that are hashed at both ends and written to the cache. Only a pool 
 
 At first the last image of a draft brought its pages too. The fault matrix found that a destination which had gone deaf could
 then still say `Ready`, and take the process with it. A move with only one image has that window, between `Build` and `Run`.
+
+## An unexplained failure
+`precopy::no_change_to_memory_is_missed` failed once, in a whole `make test`. `restless` ended with status 1 on a host, just after it had arrived from home and found all its pages right. Its message was lost, and the harness now prints it.
+It did not fail again in five runs of the test, or in 2,280 further moves, some with forty times the rate of changes and on busy cores.
+One guess, not tested: two mappings of an earlier round that have since become one stay two at the destination, and an `mremap` across that seam fails.

@@ -178,6 +178,10 @@ impl Job {
 
 impl Drop for Job {
     fn drop(&mut self) {
+        // Another command may have failed only because this one has.
+        if std::thread::panicking() && !self.stderr().is_empty() {
+            eprintln!("--- stderr of `{}` ---\n{:.2000}", self.name, self.stderr());
+        }
         let child = self.child.get_mut();
         let _ = child.kill();
         let _ = child.wait();

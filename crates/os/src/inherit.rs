@@ -36,7 +36,7 @@ fn set_ignored(signal: i32, ignored: bool) -> bool {
 /// Becomes `command`, which gets SIGPIPE and the standard descriptors as this process got them. Returns only on failure.
 pub fn exec(command: &mut Command) -> io::Error {
     let restore = || {
-        // Of the runtime's signal stack, an exec would leave a state with which a vfork has to be made at home.
+        // Of the runtime's signal stack, an exec would leave a state that a vfork child cannot be given away from home.
         let none = libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
         // SAFETY: the kernel only reads `none`.
         unsafe { libc::sigaltstack(&none, ptr::null_mut()) };
