@@ -11,6 +11,7 @@
 #include <fenv.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <spawn.h>
@@ -408,6 +409,90 @@ static void browses(void) { // as an interpreter does at its start
   if (me.step % 10 == 9) for (spawn("+browses:0:2"); reap();) {}
 }
 
+// Word i of module n is (n + i) * ODD. Nothing that this habit reads changes in place, so it must be recovered.
+static void imports(void) {
+  char name[60];
+  struct stat status;
+  for (word number = me.step ? 110 : 0; number < 120; number++) {
+    word size = 1 + number * number * 3, right = 0, heard = number % 40 == 39 ? news() : 0, value;
+    sprintf(name, "/home/library/%lu.so", number), CHECK("F5", stat(name, &status) && errno == ENOENT, "%s is not missing", name);
+    sprintf(name, "/home/library/%lu", number);
+    int file = MUST(open(name, O_RDONLY | O_CLOEXEC));
+    word *words = number % 9 ? me.buffer : (word *)MUST(mmap(0, 8 * size, PROT_READ, MAP_PRIVATE, file, 0));
+    MUST(fstat(file, &status));
+    if (number % 9) WHOLE(read(file, words, BUFFER), 8 * size);
+    MUST(close(file));
+    while (right < size && words[right] == (number + right) * ODD) right++;
+    CHECK("F5", right == size && status.st_size == 8 * size, "%s has %ld bytes, of which %lu words are right", name, status.st_size, right);
+    if (number % 9 == 0) munmap(words, 8 * size);
+    if (!heard) continue;
+    int again = MUST(open("current", O_RDONLY));
+    WHOLE(read(again, &value, 8), 8), close(again);
+    CHECK("F5", again == file, "an open gave %d, and %d was free", again, file), CHECK("F1", value >= heard, "`current` holds %lu after the news %lu", value, heard);
+  }
+  beat(15);
+  if (me.step % 16 != 2) return;
+  for (int i = 0; i < 10; i++) spawn("+imports:0:2");
+  while (reap()) {}
+}
+// `table` begins as /home/data. The user's revision n stores n in one word of it, and is then announced in `revised`.
+static void table(void) {
+  static int file, revised;
+  file = file ?: MUST(open("table", O_RDONLY)), revised = revised ?: MUST(open("revised", O_RDONLY));
+  for (int round = 0; round < 3; round++, beat(6)) {
+    word size = 1 + below(below(4) ? 40000 : DATA / 8), at = below(DATA / 8 - size + 1), right = 0, before, after;
+    WHOLE(pread(revised, &before, 8, 0), 8), WHOLE(pread(file, me.buffer, 8 * size, 8 * at), 8 * size), WHOLE(pread(revised, &after, 8, 0), 8);
+    for (word n = 1, spot; n <= after + 1; n++)
+      if ((spot = n * 331999 % (DATA / 8)) - at < size)
+        CHECK("F1", n > before || me.buffer[spot - at] == n, "the table lacks revision %lu of %lu", n, before), me.buffer[spot - at] = spot * ODD;
+    while (right < size && me.buffer[right] == (at + right) * ODD) right++;
+    CHECK("F6", right == size, "word %lu of the table is %lx, with %lu revisions announced", at + right, me.buffer[right], after);
+  }
+}
+static void turns(void) { // at a pool's lock. One that is lost with it leaves the others to time out
+  static word *page;
+  page = page ?: share("pool-counter");
+  for (int i = 0; i < 4; i++, beat(4)) {
+    long end = now(CLOCK_REALTIME) + 30000000;
+    if (sem_timedwait((sem_t *)(page + 8), &(struct timespec){end / 1000000000, end % 1000000000})) {
+      if (CHECK("P2", errno == ETIMEDOUT, "sem_timedwait: errno %d", errno)) CHECK("C3", now(CLOCK_REALTIME) >= end, "sem_timedwait ended early");
+      continue;
+    }
+    word value = *(volatile word *)page + 1;
+    *(volatile word *)page = value, MUST(sem_post((sem_t *)(page + 8))), say("counted file=pool-counter value=%lu", value);
+  }
+}
+static void pool(void) {
+  beat(10), rewrite(200);
+  if (me.step % 24 != 1) return;
+  for (int i = 0; i < 4; i++) spawn("turns:0:12");
+  while (reap()) {}
+}
+// Three threads whose calls depend on the order in which they take a lock, and have no effect for 5 s.
+static struct { pthread_mutex_t lock; word order, turns; long last, end; } race;
+static void *racer(void *number) {
+  word own = 0;
+  for (int is_over = 0; !is_over; own++) {
+    beat(1), pthread_mutex_lock(&race.lock);
+    long reading = now(CLOCK_MONOTONIC);
+    race.order = mix(race.order + (word)number + 1), race.turns += reading >= race.last, race.last = reading, is_over = reading > race.end;
+    if (race.order % 2) now(CLOCK_REALTIME);
+    pthread_mutex_unlock(&race.lock), usleep(3000);
+  }
+  return (void *)own;
+}
+static void races(void) {
+  pthread_t others[2];
+  race.turns = 0, race.end = now(CLOCK_MONOTONIC) + 5000000000;
+  for (long i = 0; i < 2; i++)
+    if (!CHECK("P12", !pthread_create(others + i, 0, racer, (void *)i + 1), "no thread was to be had")) _exit(98);
+  word sum = (word)racer(0);
+  void *own;
+  for (int i = 0; i < 2; i++) pthread_join(others[i], &own), sum += (word)own;
+  CHECK("B13", sum == race.turns, "of %lu turns, %lu were counted with a clock that ran forward", sum, race.turns), say("raced order=%lu", race.order), rewrite(300);
+  if (me.step == 2) finish();
+}
+
 static void grow(void) { grow_to(me.step < 10 ? pages : pages + 6000 < goal ? pages + 6000 : goal), compute(); }
 static void populate(void) { // all at once, in one call
   if (me.step == 15 && goal > pages)
@@ -626,7 +711,8 @@ static const struct { const char *name; void (*act)(void); } HABITS[] = {
     HABIT(compute), HABIT(chatty), HABIT(bulk), HABIT(source), HABIT(sink), HABIT(checkpoint), HABIT(locks), HABIT(shared), HABIT(handler), HABIT(sigwaits),
     HABIT(timers), HABIT(clocks), HABIT(sleeps), HABIT(reader), HABIT(renamed), HABIT(grow), HABIT(populate), HABIT(threads), HABIT(forks), HABIT(execs),
     HABIT(spawns), HABIT(ticking), HABIT(heap), HABIT(memmap), HABIT(team), HABIT(looks), HABIT(entropy),
-    HABIT(rain), HABIT(pidfds), HABIT(doomed), HABIT(guarded), HABIT(large), HABIT(browses)};
+    HABIT(rain), HABIT(pidfds), HABIT(doomed), HABIT(guarded), HABIT(large), HABIT(browses),
+    HABIT(imports), HABIT(table), HABIT(turns), HABIT(pool), HABIT(races)};
 
 static void work(const char *spec) {
   char name[20], state[200];
@@ -635,7 +721,7 @@ static void work(const char *spec) {
   while (strcmp(HABITS[number].name, name)) number++;
   void (*act)(void) = HABITS[number].act;
   step(), tell(name);
-  if (!strstr("source sink timers sleeps threads execs rain pidfds guarded", name) && !below(4)) tick(200000); // as for a display of progress
+  if (!strstr("source sink timers sleeps threads execs rain pidfds guarded turns races", name) && !below(4)) tick(200000); // as for a display of progress
   if (act != grow && act != populate) grow_to(goal);
   while (me.step < steps && (act == sink || (act == threads && me.step % 8) || access("/home/stop", F_OK))) {
     act(), step(), me.step++;

@@ -8,6 +8,9 @@ from types import SimpleNamespace as Facts
 PATIENCE = 120  # for all jobs to end, once the faults are over and they have been told to stop
 LOST, KILLED, NEVER = -30, -9, float("inf")
 PROMISES = re.findall(r"^\| ([A-Z]\d+) \|", (pathlib.Path(__file__).resolve().parents[2] / "docs/promise-list.md").read_text(), re.M)
+# The habits that recovery.md does not promise to recover, and the reasons that it gives for each.
+UNRECOVERED = {"handler": "replay", "entropy": "replay", "races": "replay", "timers": "replay|timer", "unknown": "replay|timer|changed",
+               "reader": "changed", "browses": "changed", "table": "changed"}
 RULES = []
 rule = RULES.append
 
@@ -86,6 +89,8 @@ class Record:
         job.is_automatic = not {"--on", "--shuffle", "--max-cores"} & set(job.flags)
         events = {json.dumps(note.event): note.event for note in self.notes["event"] if note.home == job.home}.values()
         job.events = [Facts(**it, node=it["from"]) for it in events if job.at <= it["time"] <= (job.crash.sure if job.crash else NEVER)]
+        for event in job.events:  # these are no losses of a host's
+            event.kind = "unfinished" if event.reason.startswith("it was unfinished") else event.kind
         return job
 
     def check(self, promise, holds, who, evidence=""):
@@ -174,7 +179,7 @@ def a_write_that_has_returned_is_there(r):
 @rule
 def counters_add_up(r):
     for job in r.jobs:
-        for name, habit, promise in ("flock-counter", "locks", "A1"), ("shared-counter", "shared", "C2"):
+        for name, habit, promise in ("flock-counter", "locks", "A1"), ("shared-counter", "shared", "C2"), ("pool-counter", "turns", "C15"):
             values = collections.Counter(line.value for line in job.lines if line.kind == "counted" and line.file == name)
             total, = struct.unpack_from("Q", (job.folder / name).read_bytes())
             cut_short = sum(process.habit in (habit, "unknown") and not process.said("exit") for process in job.processes.values())
@@ -236,7 +241,7 @@ def time_is_homes_and_runs_forward(r):
                     r.check("B9", getattr(before, clock) <= getattr(line, clock), who, lambda: f"{clock} went from {getattr(before, clock)} to {getattr(line, clock)} {r.when(line.real)}")
             for used in who.told("used") if steps and who.said("exit") else []:
                 r.check("R3", steps[-1].cpu <= used.cpu + 2000, who, f"it had used {steps[-1].cpu} ns, and its parent was told {used.cpu}")
-            if steps and who.habit not in ("threads", "team", "rain"):
+            if steps and who.habit not in ("threads", "team", "rain", "races"):
                 r.check("R3", steps[-1].cpu - steps[0].cpu <= 1.01 * (steps[-1].mono - steps[0].mono) + 1e8, who, "it used more CPU time than has passed")
 
 
@@ -374,7 +379,7 @@ def what_can_be_recovered_is(r):
         r.tried["V1"] += len(process.events("recovered"))
         for event in process.events("lost"):
             why, start = event.reason.partition("could not be recovered")[2], process.job.at
-            is_listed = (process.habit in ("handler", "timers", "reader", "browses", "entropy", "unknown") and re.search("replay|timer|changed", why) or "3 times" in why
+            is_listed = (process.habit in UNRECOVERED and re.search(UNRECOVERED[process.habit], why) or "3 times" in why
                          or re.search("storage|disk|log|image", why) and r.struck("full", process.home, start, event.time)
                          or "image" in why and sum(bool(r.harms(node, process.home, start, event.time)) for node in r.run.nodes if node != process.home) > 1)
             r.check("V1", why and is_listed, process, f"{r.when(event.time)}: {event.reason}")
@@ -395,6 +400,55 @@ def an_outage_loses_nothing(r):
                 r.check("V10", sum(map(len, others.values())) >= 3, process, f"{r.when(event.time)}: {event.reason}")
             elif "image" in why and not re.search("replay|timer|changed", why) and not r.struck("full", home, start, event.time):
                 r.check("V10", sum(bool(faults) for node, faults in others.items() if node != home) > 1, process, f"{r.when(event.time)}: {event.reason}")
+
+
+@rule
+def bodies_sit_out_an_outage(r):
+    for outage in [it for it in r.faults if hasattr(it, "outage")]:
+        for process in (it for it in r.processes.values() if it.home == outage.node and it.ended() > outage.sure):
+            home, end = process.home, outage.end + 10
+            bodies = {(it.node, it.pid) for it in process.sights if outage.start - 1 <= it.at <= outage.sure + 1}
+            if any(node != home for node, _ in bodies) and outage.until > outage.sure + 7:
+                late = [it for it in process.runs if it.node != home and outage.sure + 6 < it.since and it.at < outage.until and (r.run.recover or not r.struck("pause", it.node, outage.start, it.at))]
+                r.check("V14", not late, process, lambda: f"its home was cut off {r.when(outage.sure)}, and it computed on {late[-1].node} {r.when(late[-1].since)}")
+            if not r.run.recover or len(bodies) != 1 or (node := min(bodies)[0]) == home or outage.until < outage.sure + 7:
+                continue
+            others = [it for it in r.harms(node, home, outage.start - 10, end) if not (hasattr(it, "outage") and it.node == home)]
+            earlier = sorted((it.time, it.kind) for kind in ("recovering", "recovered", "rejoined") for it in process.events(kind) if it.time < outage.sure)
+            if others or r.struck("crash pause daemon keeper", home, outage.start - 10, end) or earlier and earlier[-1][1] == "recovering":
+                continue
+            signs = [f"was {it.kind} {r.when(it.time)}: {it.reason}" for it in process.events("recovered") + process.events("lost") if outage.sure < it.time < end]
+            signs += [f"computed again on {new.node} {r.when(new.at)}" for old, new in process.reruns if outage.sure < new.at < end and (old.node, old.pid) in bodies]
+            r.check("V12", not signs, process, lambda: f"it was on {node} when its home was cut off {r.when(outage.sure)} for {outage.until - outage.sure:.0f} s, and {signs[0]}")
+
+
+# ---- What users are told ----
+
+@rule
+def unfinished_processes_are_listed(r):
+    for job in r.jobs:
+        keepers = [it for it in r.struck("keeper", job.home) if it.job == job.name]
+        if not keepers and not r.struck("crash", job.home, job.at, job.lines[-1].real + 30):
+            r.check("U14", not any(it.events("unfinished") for it in job.processes.values()), job, "it has processes that are listed as unfinished, though its keeper and its home lived")
+        for keeper in keepers[:1]:
+            if r.struck("crash", job.home, job.at) or r.struck("daemon pause full stall", job.home, job.at, keeper.end + 3):
+                continue
+            for process in job.processes.values():
+                if process.lines and process.lines[0].real < keeper.start - 3 and keeper.start < process.ended() < NEVER and process.end.status == KILLED and not process.told("killing"):
+                    r.check("U14", process.events("unfinished"), process, f"it died with its keeper {r.when(keeper.sure)}, and is not listed")
+                elif process.ended() < keeper.start - 3:
+                    r.check("U14", not any((it.pid, it.kind) == (process.pid, "unfinished") for it in job.events), process, f"it ended {r.when(process.ended())}, and is listed as unfinished {r.when(keeper.sure)}")
+
+
+@rule
+def questions_are_answered(r):
+    limits = "too-few-processes cluster share pinned round-trips home-link home-cpu home-memory none".split()
+    for asked in r.notes["asked"]:
+        if not r.struck("crash pause daemon keeper", asked.name, asked.at - 3, asked.end):
+            is_why = asked.words[0] == "why"
+            is_right = (not is_why or json.loads(asked.said)["limit"] in limits) if asked.status == 0 else asked.status == 125 and re.search("ended|--on|--shuffle", asked.said)
+            r.check("U12" if is_why else "U13", is_right and asked.end < asked.at + 10, asked,
+                    f"{r.when(asked.at)} `{' '.join(map(str, asked.words))}` gave {asked.status} after {asked.end - asked.at:.1f} s: {asked.said.strip()[:200]}")
 
 
 # ---- Placement ----
@@ -446,7 +500,9 @@ def special_cases(r):
         ("C12", "B5 B11 P3 P4 V1", lambda it: hasattr(it.born, "orphan")),
         ("V3", "B2 B3 B4 B5 B6 A1 F3 P10", lambda it: it.events("recovered")),
         ("V4", "B8 B9", lambda it: it.events("recovered")),
-        ("V8", "V1", lambda it: it.habit == "renamed" and it.events("recovering")),
+        ("V13", "B1 B2 B3 B4 B5 B8 B9 B11 B13 P10 V5", lambda it: any("rewound" in event.reason for event in it.events("recovered"))),
+        ("V12", "B1 B2 B3 B4 B5 B6 B8 B9 B11 A1 F1 F3 P1 P2 P10 R2", lambda it: it.events("rejoined")),
+        ("V8", "V1", lambda it: it.habit in ("renamed", "imports") and it.events("recovering")),
     ]:
         for process in filter(applies, r.processes.values()):
             breaches = [(other, text) for other in others.split() for who, text in r.broken[other] if who is process]
@@ -470,7 +526,7 @@ def report(folder):
     ends, everyone = collections.Counter(it.end.status for it in r.processes.values() if it.end), r.processes.values()
     print(f"seed {r.run.seed}, {r.run.weather}{', --recover' * r.run.recover}, {r.run.lab}: {len(r.faults)} faults, {len(everyone)} processes, "
           f"{sum(old.node != new.node for it in everyone for old, new in zip(it.runs, it.runs[1:], strict=False))} moves seen, {ends[LOST]} lost, "
-          f"{sum(len(it.events('recovered')) for it in everyone)} recovered, {sum(len(job.lines) for job in r.jobs)} lines; cores {r.notes['calm'][0].busy:.0%} busy, "
+          f"{sum(len(it.events('recovered')) for it in everyone)} recovered, {sum(len(it.events('rejoined')) for it in everyone)} rejoined, {sum(len(job.lines) for job in r.jobs)} lines; cores {r.notes['calm'][0].busy:.0%} busy, "
           f"scans at most {max(new.at - old.at for old, new in zip(r.scans, r.scans[1:], strict=False)):.1f} s apart")
     return any(r.broken.values())
 

@@ -1,6 +1,6 @@
 """user.py JOB COMMAND...: the person at home, outside roam. Starts one job in the folder JOB, reads its pipe, signals its processes,
 looks for them in /proc, changes their input, and waits for all that are orphaned. Writes to the job's log as the job does."""
-import contextlib, ctypes, glob, itertools, os, random, select, signal, struct, sys, threading, time, zlib
+import contextlib, ctypes, glob, itertools, os, random, select, shutil, signal, struct, sys, threading, time, zlib
 
 job, *command = sys.argv[1:]
 libc, dice = ctypes.CDLL(None), random.Random(" ".join(sys.argv))
@@ -51,6 +51,13 @@ def change_shelf(step):
     else:
         os.rename(new, old) if fate == 4 else os.unlink(old)
     os.pwrite(shelved_file, struct.pack("Q", step), 0)
+
+
+def revise_table(number):
+    """See `table` in client.c."""
+    for name, word in ("table", number * 331999 % (1 << 20)), ("revised", 0):
+        file = os.open(name, os.O_WRONLY)
+        os.pwrite(file, struct.pack("Q", number), 8 * word), os.close(file)
 
 
 def look(pid):
@@ -114,8 +121,10 @@ def tend_gates():
             os.open(f"{name}.gate", os.O_RDWR), gates.pop(name)
 
 
-for name in "news", "shelved", "rained", "flock-counter", "shared-counter":
+for name in "news", "shelved", "revised", "rained", "flock-counter", "shared-counter":
     put(name, bytes(4096))
+put("pool-counter", (bytes(64) + struct.pack("QI", 1, 128)).ljust(4096, b"\0"))  # glibc's shared semaphore, with the value 1
+revisions = any(word.startswith("table:") for word in command) and shutil.copy("/home/data", "table") and itertools.count(1)
 news_file = os.open("news", os.O_WRONLY)
 change_inputs()
 os.makedirs("shelf/lasting")
@@ -159,4 +168,6 @@ while True:
         change_inputs()
     if dice.random() < 0.08:
         change_shelf(next(shelf_steps))
+    if revisions and dice.random() < 0.02:
+        revise_table(next(revisions))
 say("over")
