@@ -181,7 +181,7 @@ def counters_add_up(r):
     for job in r.jobs:
         for name, habit, promise in ("flock-counter", "locks", "A1"), ("shared-counter", "shared", "C2"), ("pool-counter", "turns", "C15"):
             values = collections.Counter(line.value for line in job.lines if line.kind == "counted" and line.file == name)
-            total, = struct.unpack_from("Q", (job.folder / name).read_bytes())
+            total, = struct.unpack_from("Q", (job.folder / name).read_bytes()) if values else [0]
             cut_short = sum(process.habit in (habit, "unknown") and not process.said("exit") for process in job.processes.values())
             for value, times in values.items():
                 r.check(promise, times == 1 and value <= total, job, f"{name} reached {value} {times} times, and ends at {total}")
@@ -524,7 +524,7 @@ def report(folder):
     for line in [line for log in sorted(folder.glob("n*.log")) for line in open(log, errors="replace") if re.search("ERROR|panicked", line)][:3]:
         print("in roam's log, and not judged:", line.strip()[:200])
     ends, everyone = collections.Counter(it.end.status for it in r.processes.values() if it.end), r.processes.values()
-    print(f"seed {r.run.seed}, {r.run.weather}{', --recover' * r.run.recover}, {r.run.lab}: {len(r.faults)} faults, {len(everyone)} processes, "
+    print(f"seed {r.run.seed}, {r.run.weather}{', --recover' * r.run.recover}, {r.run.lab}: {len(r.faults)} faults, {len(everyone)} processes ({max(len(job.processes) for job in r.jobs)} in one job), "
           f"{sum(old.node != new.node for it in everyone for old, new in zip(it.runs, it.runs[1:], strict=False))} moves seen, {ends[LOST]} lost, "
           f"{sum(len(it.events('recovered')) for it in everyone)} recovered, {sum(len(it.events('rejoined')) for it in everyone)} rejoined, {sum(len(job.lines) for job in r.jobs)} lines; cores {r.notes['calm'][0].busy:.0%} busy, "
           f"scans at most {max(new.at - old.at for old, new in zip(r.scans, r.scans[1:], strict=False)):.1f} s apart")
