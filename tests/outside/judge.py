@@ -446,7 +446,7 @@ def questions_are_answered(r):
     for asked in r.notes["asked"]:
         if not r.struck("crash pause daemon keeper", asked.name, asked.at - 3, asked.end):
             is_why = asked.words[0] == "why"
-            is_right = (not is_why or json.loads(asked.said)["limit"] in limits) if asked.status == 0 else asked.status == 125 and re.search("ended|--on|--shuffle", asked.said)
+            is_right = (not is_why or json.loads(asked.said)["limit"] in limits) if asked.status == 0 else asked.status == 1 and re.search("ended|--on|--shuffle", asked.said)
             r.check("U12" if is_why else "U13", is_right and asked.end < asked.at + 10, asked,
                     f"{r.when(asked.at)} `{' '.join(map(str, asked.words))}` gave {asked.status} after {asked.end - asked.at:.1f} s: {asked.said.strip()[:200]}")
 
