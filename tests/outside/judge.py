@@ -414,8 +414,9 @@ def bodies_sit_out_an_outage(r):
             if not r.run.recover or len(bodies) != 1 or (node := min(bodies)[0]) == home or outage.until < outage.sure + 7:
                 continue
             others = [it for it in r.harms(node, home, outage.start - 10, end) if not (hasattr(it, "outage") and it.node == home)]
-            earlier = sorted((it.time, it.kind) for kind in ("recovering", "recovered", "rejoined") for it in process.events(kind) if it.time < outage.sure)
-            if others or r.struck("crash pause daemon keeper", home, outage.start - 10, end) or earlier and earlier[-1][1] == "recovering":
+            whole = max((it.time for it in process.events("recovered") if it.time < outage.sure), default=0)
+            losses, returns = (sum(whole < it.time < outage.sure for it in process.events(kind)) for kind in ("recovering", "rejoined"))  # more, if this body is a replay
+            if others or r.struck("crash pause daemon keeper", home, outage.start - 10, end) or losses > returns:
                 continue
             signs = [f"was {it.kind} {r.when(it.time)}: {it.reason}" for it in process.events("recovered") + process.events("lost") if outage.sure < it.time < end]
             signs += [f"computed again on {new.node} {r.when(new.at)}" for old, new in process.reruns if outage.sure < new.at < end and (old.node, old.pid) in bodies]
