@@ -3,7 +3,57 @@
 The outside check is a recorder and a judge that share no code with roam or with `tests/checker`. It is in [tests/outside](../tests/outside/README.md). It runs ordinary jobs of four users on
 six nodes, each a process of its own, for 60 s of faults, records what the jobs send and get back, and holds that record against [the list of promises](../docs/promise-list.md).
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
-A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 34 further rows once each (32 up to ce3c95d).
+A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 39 further rows once each (34 up to 7d22a8d, 32 up to ce3c95d).
+
+## At f948b765
+These runs were made by one who had written none of roam. Each had **four cores**, so each node had 0.6 of one, while `make test` or builds used the rest of the machine. None was repeated.
+*Old* is the check before the additions below, and *new* after them.
+
+| seed | check | narrowed to | faults | processes | in one job | moves | lost | recovered | rejoined | cores busy | broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9102 crowd `--recover` | old |  | 24 | 473 | 82 | 314 | 8 | 122 | 31 | 79% | nothing |
+| 9102 crowd | old |  | 23 | 690 | 111 | 193 | 181 | 0 | 0 | 84% | nothing |
+| 9110 crowd `--recover` | new | `--faults blackout outage blackout keeper runners` | 14 | 458 |  | 261 | 9 | 209 | 132 | 86% | B11, A2, V12, C12, U13 |
+| 9106 brisk `--recover` | new |  | 110 | 234 | 56 | 279 | 27 | 100 | 0 | 78% | nothing |
+| 9104 small | new |  | 21 | 149 | 45 | 109 | 13 | 0 | 0 | 48% | nothing |
+| 9104 small `--recover` | new |  | 20 | 131 | 35 | 130 | 1 | 13 | 5 | 68% | nothing |
+| 9106 brisk | new |  | 109 | 352 | 48 | 197 | 131 | 0 | 0 | 70% | nothing |
+
+| run | what the record shows | cause |
+|---|---|---|
+| 9110, B11, C12 and A2 | a parent at home, just released from a hold, was killed inside `posix_spawn`. Its child never ran again. On an idle cluster 150 s later, `roam ps` still had the dead parent as held | **a hang in roam**. `tests/cases/vfork-orphan-held` came with its fix |
+| 9110, V12 | two processes were "recovered" just after an outage | a flaw of the new rule. Their runners had been killed earlier, and their replays sat out two outages and rightly went on. The rule now leaves out a body that is a replay, and the kept record passes it |
+| 9110, U13 | `roam set` refused jobs with `--on` or `--shuffle`, clearly, with status 1 | a flaw of the new rule, which had guessed 125 |
+
+Of `commands`, only the five new ones were run here. V12, V13, V15 and U14 held; a first U14 was ended early, to free the cores.
+U13 **failed** at first, on nodes with 0.7 of a core: for a job with eight workers on four nodes that got 2.3 cores, `roam why --job` said `round-trips`, and the check wanted `cluster`.
+Calls do wait on a throttled home, so that may be true; it was not looked into. The check now has whole cores, and held.
+
+### What was added to the check
+From here on a seed gives other jobs and faults than before. The four habits were first run without roam, and gave no wrong answer.
+
+| addition | for |
+|---|---|
+| `imports`: ten programs at once, each of which looks for, opens, reads or maps 120 files (F5) | starts on hosts. Nothing changes in place, so it must be recovered |
+| `table`: reads of up to 8 MB of a file whose words are revised and announced (F6, F1) | relayed input |
+| `pool`: a plain counter under a semaphore in a shared file (C15) | a pool's lock |
+| `races`: three threads whose calls depend on the order of a lock (V13) | rewinding |
+| outages of 11 to 22 s, some in one direction; rules that the body stands still, and then goes on itself (V14, V12) | rejoining |
+| `roam why --job` and `roam set` amid the faults; the list of unfinished processes (U12 to U14) | the new commands |
+| in `commands`: 40 bodies in an outage with dead daemons and signals; a wait that runs out; two rewindings; a changed limit; a power cut | V12, V15, V13, U13, U14 |
+
+Reading back what a guest has written is tried only by `checkpoint` and `large`. File servers (F7) are not tried, nor is the wait of 90 s for half of a job's hosts.
+
+**One rule was tightened.** `browses` had been excused from recovery as `reader` is. The promises allow that, since its files are rewritten in place. But both were excused for any reason with the word "replay".
+Now it must be a changed file, and each other habit has only its own reasons.
+
+### Second reading of changed tests
+| change | verdict |
+|---|---|
+| the floor on trips in `shared_memory.rs`; `ctrl-c-hangs-pool` without its native run; the paused host's pending stop; the matrix's wait for a point after its move | as strict |
+| the checker let a body sit out any two faults that overlapped | weaker than recovery.md. It now asks for three nodes, or both of two |
+| three cases set `outage_seconds = 0` | no test in a lab was left in which a wait runs out. V15 of `commands` has one |
+| the three `big-reads` cases give their file a writer, so that reads still go home | they try the same path as before. Without the writer two pass, and `big-reads-stopped` does not see its reads begin: under 20 MB of its zeros cross the link |
 
 ## At 7d22a8d
 The round was repeated after the last fix, by one who had written some of the code, with the scripts unchanged: seeds 9024 to 9031, with and without `--recover`, four at a time on six cores each.
