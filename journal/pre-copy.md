@@ -100,4 +100,10 @@ then still say `Ready`, and take the process with it. A move with only one image
 ## An unexplained failure
 `precopy::no_change_to_memory_is_missed` failed once, in a whole `make test`. `restless` ended with status 1 on a host, just after it had arrived from home and found all its pages right. Its message was lost, and the harness now prints it.
 It did not fail again in five runs of the test, or in 2,280 further moves, some with forty times the rate of changes and on busy cores.
-One guess, not tested: two mappings of an earlier round that have since become one stay two at the destination, and an `mremap` across that seam fails.
+
+## Seams
+The search for that found an open wrong answer, which 6ea925e gives too (`tests/cases/joined-in-precopy`). A mapping that is made during a round does not join its guarded neighbours, as natively it would.
+At the destination, neighbours that got their pages while they lay apart can never be joined. So an `mremap` across such a seam fails. Whether `restless` met one is not known: it remaps only what one call has mapped.
+
+Keeping only one stretch of each new mapping from the earlier rounds changed nothing, since the image already has the seams. Neighbours of one kind would have to count as one mapping, at the price of sending pages again.
+An `mremap` during the round itself would still fail.
