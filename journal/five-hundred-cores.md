@@ -37,3 +37,7 @@ When a pool wakes, all its workers are held and then tried anew. But a held one 
 | **the same for a pool's worker on probation** | 4 to 6 |
 
 Simulated nights do not change by it: a median of 0.797 in the lab's and 0.883 on desktops, with and without. Their pools are too narrow.
+
+## The second question
+Since then, hosts get [the whole trail](trail.md) of a start at once, waking workers are held, and placement moves less. Sixty cold hosts that all compute cannot be had in the lab.
+**Do imports, the pool and the ticker now fill the same 504 cores, and what do processes of two minutes score?**
