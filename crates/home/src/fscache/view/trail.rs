@@ -205,6 +205,8 @@ mod tests {
         (0..110).for_each(|number| trail.sight(Step::Ask(topic(number)), 2));
         assert!(trail.foretells("python".as_ref()) && !trail.foretells("sh".as_ref()));
         assert!(trail.needs_forerunner() && !trail.needs_forerunner());
-        assert_eq!(std::iter::from_fn(|| trail.next(100)).map(|steps| steps.len()).collect::<Vec<_>>(), [100, 10]);
+        assert_eq!([100; 3].map(|most| trail.next(most).map(|steps| steps.len())), [Some(100), Some(10), Some(0)]);
+        trail.records_until = None;
+        assert!(trail.next(100).is_none());
     }
 }
