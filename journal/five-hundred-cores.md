@@ -41,3 +41,21 @@ Simulated nights do not change by it: a median of 0.797 in the lab's and 0.883 o
 ## The second question
 Since then, hosts get [the whole trail](trail.md) of a start at once, waking workers are held, and placement moves less. Sixty cold hosts that all compute cannot be had in the lab.
 **Do imports, the pool and the ticker now fill the same 504 cores, and what do processes of two minutes score?**
+
+At `f948b76`, on 63 other machines and with seed 32, one run each, with native results:
+
+| job | turnaround, s | efficiency | 90% of the cores after, s | moves a worker | home: ms, trips, MB out for each |
+|---|---|---|---|---|---|
+| pool | 77 | 0.530 | 36.5 | 1.02 | 90, 36, 10 |
+| imports | 110 | 0.521 | 39.5 | 1.18 | 98, 100, 2.3 |
+| ticker | 98 | 0.502 | never | 1.55 | 128, 2,091, 1.4 |
+
+That is too little to go on to longer processes, so the machines were given back. The events name three further causes.
+
+- **Imports** no longer slept on cold hosts, but only two were on their way at a time, until the rule of 20 s sent the rest. Home had begun 256 starts side by side, for joblib's sake, and so made the *front* of the queue large.
+  Large images cross the link two at a time, and once one newborn has found no place, all others of its kind are passed over.
+- **The pool's** workers were now held at their allocation. But 388 had first been let in as helpers, had each taken a task at home and grown in it by some megabytes, and left 13 a second.
+- **The ticker's** newborns went about 19 each to the first 54 hosts, and none to the other eight. A host is filled by load, of which a caller has 0.4. This is not mended.
+
+## The third run
+Small newborns now pass large ones, home makes no starts side by side while hosts have idle cores, and a pool counts as workers as soon as one has begun a task on a busy home. The question is the second one again.

@@ -94,7 +94,7 @@ impl Refill<'_> {
     /// Returns what is needed for the processes that are left, and how tightly cores are filled.
     pub fn run(mut self, queue: &[Waiting], mut limit: Option<CoreLimit>) -> (Lack, Packing) {
         let (phase, mut lack) = (self.phase(queue, limit.is_some()), Lack::default());
-        // Newborns of a kind are alike, so thousands are passed over once one has found no place.
+        // Newborns of a kind and size are alike, so thousands are passed over once one has found no place.
         let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
         let mut unplaced: Option<Mover> = None;
         for &waiting in queue {
@@ -109,7 +109,7 @@ impl Refill<'_> {
                 continue;
             }
             let is_plain = process.role == Role::Newborn && process.is_home() && process.may_move(self.now);
-            let kind = (process.kind, self.saturation.holds(process));
+            let kind = (process.kind, self.saturation.holds(process), process.is_small());
             // A running process does not take a core that a newborn will have as soon as the link is free.
             let is_passed_over = (is_plain && unplaced_kinds.contains(&kind))
                 || mover
@@ -148,7 +148,8 @@ impl Refill<'_> {
         for (kind, count) in self.table.backlog.counts().filter(|_| limit.is_none()) {
             let cores = count * (self.table.kinds[kind].threads.round() as u32).min(self.outlook.host_cores).max(1);
             lack.cores += cores;
-            lack.cores_away += if unplaced_kinds.contains(&(kind, false)) { cores } else { 0 };
+            lack.cores_away +=
+                if [true, false].iter().any(|it| unplaced_kinds.contains(&(kind, false, *it))) { cores } else { 0 };
         }
         (lack, phase.packing)
     }

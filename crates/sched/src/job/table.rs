@@ -211,8 +211,13 @@ impl Table {
         };
         let mut awake = self.processes.values().filter(is_awake);
         let is_full = self.home.is_some_and(|home| awake.nth((home.slots + HOME_SLACK) as usize).is_some());
-        if let Some((process, _)) = self.get_mut(pid).filter(|(process, _)| is_full && process.is_home()) {
+        if let Some((process, kinds)) = self.get_mut(pid).filter(|(process, _)| is_full && process.is_home()) {
             process.start = Start::Ending;
+            // Its siblings only sleep until it is their turn for a task.
+            if !process.is_io_bound() {
+                kinds[process.kind].forget_shorts();
+                kinds[process.kind].record(true);
+            }
         }
     }
 

@@ -191,10 +191,14 @@ impl Terms<'_> {
     /// Siblings with a heavy start are natively all ready at about the same time, and joblib never ends if most are much
     /// later than the first. So at first those that no host has taken are made side by side.
     fn first_starts(&self, now: Duration, table: &Table) -> Vec<Birth> {
+        let do_hosts_wait = self.sites.iter().any(|(place, site)| *place != Destination::Home && site.idle_cores() > 0);
         let is_first = |process: &Process| {
             let is_homebound = table.kinds[process.kind].venue != Venue::Hosts;
             let from = process.since + if is_homebound { Duration::ZERO } else { HOSTS_LEAD };
-            (from..from + FIRST_STARTS.1).contains(&now) && process.has_heavy_start(&table.kinds) && is_waiting(process)
+            (is_homebound || !do_hosts_wait)
+                && (from..from + FIRST_STARTS.1).contains(&now)
+                && process.has_heavy_start(&table.kinds)
+                && is_waiting(process)
         };
         let first = table.processes.iter().filter(|(_, process)| is_first(process));
         (first.take((FIRST_STARTS.0 * self.slots.unwrap_or(0)) as usize))
