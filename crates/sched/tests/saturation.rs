@@ -24,6 +24,9 @@ struct Job {
     host_cores: u32,
     /// Each guest gets half a core.
     is_host_shared: bool,
+    /// What a process at home reads in each step, and what it keeps of that.
+    read_bytes: u64,
+    kept_bytes: u64,
     /// Their PIDs begin at 1.
     processes: Vec<Process>,
 }
@@ -31,7 +34,15 @@ struct Job {
 impl Job {
     fn new() -> Job {
         let scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, PLENTY_BYTES);
-        Job { scheduler, now: Duration::ZERO, host_cores: u32::MAX, is_host_shared: false, processes: Vec::new() }
+        Job {
+            scheduler,
+            now: Duration::ZERO,
+            host_cores: u32::MAX,
+            is_host_shared: false,
+            read_bytes: 0,
+            kept_bytes: 0,
+            processes: Vec::new(),
+        }
     }
 
     /// Returns how many of them have left after five seconds.
@@ -54,6 +65,10 @@ impl Job {
                     sample.cpu + (STEP - waiting) / if *is_away && self.is_host_shared { 2 } else { 1 },
                     sample.waited + waiting,
                 );
+                if !*is_away {
+                    sample.io_bytes += self.read_bytes;
+                    sample.resident_bytes += self.kept_bytes;
+                }
                 scheduler.sampled(pid, Sample { at: now, runnable: 1, ..*sample });
             }
         }
@@ -116,4 +131,10 @@ fn no_more_callers_leave_although_most_guests_only_compute() {
     assert!(job.start(40, COMPUTER) >= 38 && job.start(10, CALLER) >= 8);
     assert_eq!(job.start(10, CALLER), 0);
     assert!(job.scheduler.why_waiting(job.now, Pid(55)).is_some_and(|why| why.contains("saturated")));
+}
+
+#[test]
+fn callers_come_home_if_a_sibling_there_keeps_reading_but_not_if_it_is_loading_its_input() {
+    assert_eq!(Job { read_bytes: 8 << 20, ..Job::new() }.start(20, CALLER), 0);
+    assert!(Job { read_bytes: 8 << 20, kept_bytes: 8 << 20, ..Job::new() }.start(20, CALLER) >= 18);
 }

@@ -47,7 +47,11 @@ impl Evidence {
             self.guests_cores += meter.latest_computing;
             self.least_away = Some(self.least_away.map_or(cpu, |least| least.min(cpu)));
         } else if meter.cost_of_calls >= MANY_CALLS {
-            (self.most_at_home, self.callers_lead) = (self.most_at_home.max(cpu), self.callers_lead + 1);
+            self.callers_lead += 1;
+            // One that grows is loading its input, which will end.
+            if meter.has_stopped_growing() {
+                self.most_at_home = self.most_at_home.max(cpu);
+            }
         } else if meter.measured_cost_of_calls().is_some() {
             self.callers_lead -= 1;
         }
