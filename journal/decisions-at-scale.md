@@ -30,4 +30,5 @@ That test showed a further fault: each caller counts as an eighth of a core, so 
 - **A stale vacancy still costs a round trip.** Claims are made side by side, as many as the job could use at once, so this shows only when a job wants few cores. Not measured.
 - With 60 scripts of short commands at once, the placement thread still has a tenth of the keeper's CPU time, about half for samples and half for reviews.
 - Departures in flight are bounded as before, by 32 MB of small images, which is 256 at most.
-- **A top-up can find home's link full when it is not** (by reading). A review leaves on it the images that it only had in mind, until an event has home counted again. The core then waits for the next review. Marking home at the end of `poll` should cure that.
+- A review used to leave on home's link the images that it only had in mind, so that a top-up could find it full. Home is now counted again. That was found by reading, and has no test.
+- [Loans](lending.md) and [futile guests](futile-guests.md) have added a pass each.

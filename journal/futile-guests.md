@@ -7,7 +7,7 @@ the keeper used 28 s of CPU time for three guests whose work takes 8 s at home.
 The guests' own CPU time measures the steps that they make. So a program's guests are futile when most of them mostly wait, and the keeper uses 0.8 of what they do together (`job/futile.rs`).
 They then all come home, and none leaves until most of those at home make few calls.
 
-Every Python script looks like that while it starts, and to bring all of those home would stop the main job. So a sibling at home, which has come twice as far as some guest, must still be making many calls.
+Every Python script looks like that while it starts, and to bring all of those home would stop the main job. So a sibling at home, which has come twice as far as some guest, must still be making many calls, and have stopped growing. That last was added after the figures below, for programs that load a large input.
 In 60 simulated nights the rule changed nothing.
 
 | lab, four one-core nodes: times as long as on home alone | db09240, one run | now |

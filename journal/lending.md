@@ -30,7 +30,27 @@ Each job estimates its work left (`job/work.rs`), and that goes round with its d
 "No later" rests on estimates. A lender with a few very long processes starts those later, and cannot make that up with more cores.
 
 ## What each change gains
-Simulated, as the mean of 60 lab nights: the median goes from 0.782 to 0.797, and the slowest job stays at 0.63.
+Simulated, with seeds from 101, which no rule was chosen by (`FIRST_SEED=101 roam-sim lab-means desktop-means`). The switches are in commit 84e7bac5.
+
+| 60 nights like the lab's | median | slowest | goodput | moves a process |
+|---|---|---|---|---|
+| before these changes | 0.774 | 0.618 | 0.867 | 1.24 |
+| **now** | **0.792** | 0.624 | 0.862 | 1.24 |
+| without loans | 0.768 | 0.624 | 0.870 | 1.18 |
+| with loans in a job's first 20 s too | 0.799 | 0.625 | 0.859 | 1.30 |
+| with lenders that move from one shared core to another | 0.792 | 0.618 | 0.857 | 1.34 |
+| with a last wave on crowded cores | 0.789 | 0.621 | 0.859 | 1.31 |
+| with moves of processes that are nearly done | 0.792 | 0.623 | 0.862 | 1.26 |
+| placement at birth only | 0.524 | 0.284 | 0.763 | 0.70 |
+
+| 10 nights of 12 jobs on 30 desktops, with processes of 120 s | median | slowest | goodput | moves a process |
+|---|---|---|---|---|
+| **now** | **0.869** | 0.502 | 0.843 | 1.38 |
+| without loans | 0.811 | 0.526 | 0.862 | 1.31 |
+| placement at birth only | 0.516 | 0.228 | 0.800 | 0.83 |
+
+**Every target but that for moves is missed.** Loans gain more the more waves a job has, since its first wave goes by before it can borrow. Ten kinds gain there. Appenders and wide pools lose 0.02, so "no later" is not quite kept.
+The full-size night was not run.
 
 ## What did not help
 The median of 60 to 80 simulated lab nights. Most changed it by less than 0.005, which is chance. All are in commit 0c324b57, each behind a switch.

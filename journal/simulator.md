@@ -74,3 +74,6 @@ Two costs were taken from that night's own breakdown, so the second row is no pr
 Four things changed after that. A table is fetched once for each host. A signal no longer costs a whole step, which had stopped tickers for good at steps of 250 ms. A pool's workers sleep before their first task.
 And a workload that a test shrinks does so at once, held processes included, as in the old model. With that, and with [futile guests](futile-guests.md) and [fewer moves](lending.md), all four tests pass unchanged.
 The storm's seed 7 now has another table, so its weakness is not known to be mended.
+
+**It is too gloomy for one job on hundreds of cores.** Calls get cheaper in batches, and heavy starts still have their old costs. On 63 desktops it gives tickers 0.41 even at 60 µs a call, where separate machines had 0.57, and imports do not end in 150 s, where they took 118.
+It also lacks the 680 trials with which those machines moved tickers between equally crowded hosts. Two cures for that are in commit 84e7bac5, unmerged since nothing here can judge them: a young guest that waits for home keeps its core, and a caller is tried only on a less crowded host.

@@ -1,5 +1,7 @@
 # A small placement
 
+The present placement was kept, and given [loans](lending.md).
+
 **State: a prototype that only the simulator runs, and not merged.** It is `crates/sched/src/small` in commit de066d77, on the branch `placement-small`, beside [the truer simulator](simulator.md).
 `cargo run --release -p roam-sim --features small means` gives its figures, and without the feature the present placement's.
 
