@@ -49,8 +49,18 @@ Simulated, with seeds from 101, which no rule was chosen by (`FIRST_SEED=101 roa
 | without loans | 0.811 | 0.526 | 0.862 | 1.31 |
 | placement at birth only | 0.516 | 0.228 | 0.800 | 0.83 |
 
-**Every target but that for moves is missed.** Loans gain more the more waves a job has, since its first wave goes by before it can borrow. Ten kinds gain there. Appenders and wide pools lose 0.02, so "no later" is not quite kept.
+**Every target is missed, except that for moves in the smaller nights.** Loans gain more the more waves a job has, since its first wave goes by before it can borrow. Ten kinds gain there. Appenders and wide pools lose 0.02, so "no later" is not quite kept.
 The full-size night was not run.
+
+## In the lab
+The same night, one run of each, on different machines. All results were right, and the later commit has other changes too.
+
+| | median | slowest | goodput | moves a process | CPU time over the native, by job |
+|---|---|---|---|---|---|
+| db09240 | 0.714 | 0.635 | 0.795 | 1.46 | 0.97 to 1.14 |
+| with loans | 0.906 | 0.691 | 0.855 | 1.62 | 0.94 to 1.04 |
+
+**That overstates the gain.** The second native run was slow beside its night, which lifts its scores by some 7%, and explains most of the goodput. A median of 0.84 is the fairer figure. Moves rose, to well above their target.
 
 ## What did not help
 The median of 60 to 80 simulated lab nights. Most changed it by less than 0.005, which is chance. All are in commit 0c324b57, each behind a switch.
