@@ -46,8 +46,8 @@ half a second of stalling in all, and twice the CPU time of the entries so far. 
 | 2 MB a second, with 240 MB in advance | a freeze of 0.2% of the time, and 3% of a 1 Gbit/s link for the two copies |
 
 ## The result
-`roam-bench racing --runs 4 --delay none`, with nine nodes on five cores: Go, Java, node and Python were each recovered in 4 crashes of 4, with their native answers. Each crash came after 1 to 6 s of computing.
-That is too few to show the target of 19 in 20, and leaves out the start.
+`roam-bench racing --delay none`, with nine nodes on five cores: Go, Java, node and Python were each recovered in 7 crashes of 7, with their native answers. Each crash came after 1 to 6 s of computing.
+That is too few to show the target of 19 in 20, and leaves out the start. With a round trip of 1 ms it has not been run since Java was mended.
 
 ## What is left
 - The time from an effect until the next image is stored, and programs whose effects never pause. `tests/cases/replay-lock-order` prints the outcome of its race and is killed at once. Only an image before the write would cure it.
