@@ -106,4 +106,4 @@ The search for that found an open wrong answer, which 6ea925e gives too (`tests/
 At the destination, neighbours that got their pages while they lay apart can never be joined. So an `mremap` across such a seam fails. Whether `restless` met one is not known: it remaps only what one call has mapped.
 
 Keeping only one stretch of each new mapping from the earlier rounds changed nothing, since the image already has the seams. Neighbours of one kind would have to count as one mapping, at the price of sending pages again.
-An `mremap` during the round itself would still fail.
+The branch `precopy-seams` does that, and leaves 0 or 1 of the case's 25 mappings split instead of 20. Its cost has not been measured, and an `mremap` during the round itself would still fail.
