@@ -59,3 +59,16 @@ That is too little to go on to longer processes, so the machines were given back
 
 ## The third run
 Small newborns now pass large ones, home makes no starts side by side while hosts have idle cores, and a pool counts as workers as soon as one has begun a task on a busy home. The question is the second one again.
+
+These 63 machines were a third slower, a round trip took 3 ms, and one process took 26 to 48 s natively. Seed 33, one run each, with the three changes together:
+
+| job | turnaround, s | efficiency | 90% of the cores after, s | cores at work after 20 s | home: ms, trips, MB out for each |
+|---|---|---|---|---|---|
+| pool, 1,512 × 17 s | 88 | 0.587 | 25.5 | 325, where the second run had 245 | 88, 49, 4.1 |
+| imports, 1,008 × 38 s | **cut off at 150**, with 14 processes left | none; under 0.51 | 40 | 289, where it had 53 | 126, 145, 1.9 |
+
+Both queues now move: 500 scripts had left after 7 s, and all of the pool's workers after 18 s. **Neither meets the 20 s, so longer processes and 2,000 cores were not tried.**
+
+- The pool's workers leave some 30 a second, and then queue for their tasks. With three tasks each, the slowest hosts make a fifth of the loss.
+- **Imports did not gain.** Its guests sleep while their hosts are cold, so hosts are filled unevenly, as by the ticker, and the tail took 29% of all core-seconds. Some 60 guests still slept after 50 s; why is not known.
+  The next step is to count a newborn as a whole core until it has computed, and to fill hosts by their speed.
