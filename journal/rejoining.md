@@ -34,17 +34,18 @@ Its runner used to be killed by a timer, so that it could not release a body tha
 Each body's own timer still stops it. The runner now looks at that timer just before it lets a thread go. If the timer expires after the look, the kernel has a trap pending for the thread, which stops again at once.
 
 ## Figures
-`roam-bench outages --nodes 6 --seconds 20 --runs 1` on five cores, with 2,000 processes that each take a step a second. One run:
+`roam-bench outages --nodes 6 --runs 1` on five cores, with 2,000 processes that each take a step a second. One run:
 
-| cut off | lost | replayed | first second at full speed ends |
+| cut off | lost | replayed | two seconds at full speed are over |
 |---|---|---|---|
-| home, for 10 s | 0 | 0 | 1 s after healing |
-| home, for 20 s | 0 | 0 | 1 s |
-| home, three times for 10 s | 0 | 0 | 1 s |
-| three of six hosts, for 20 s | 0 | 0 | 2 s |
+| home, for 10 s | 0 | 0 | 2 s after healing |
+| home, for 60 s | 0 | 0 | 2 s |
+| home, three times for 10 s | 0 | 0 | 7 s at worst; the cause is not known |
+| three of six hosts, for 60 s | 0 | 0 | 2 s |
 
-That second may hold only overdue steps, so the benchmark now waits for two in a row. A job of twelve Monte Carlo workers under automatic placement had 85% of its speed in the first 3 s after a cut of 42 s, and 95% in the next.
-Cuts of a minute and more, and the cost of the wrapper for each call, have not been measured.
+A job of twelve Monte Carlo workers under automatic placement had 85% of its speed in the first 3 s after a cut of 42 s, and 95% in the next. A cut of ten minutes has not been tried.
+
+Without the flag, `roam-bench mixed --nodes 48` on 32 cores gave 6.03, 6.11 and 6.21 million calls a second, against 5.85, 6.07 and 6.20 with the commit before, run alternately. The copy that the flag adds has not been timed alone.
 
 ## What the checks found
 - The model (`sim/tests/rejoining.rs`) runs the real buffer through three connections that stall or break at any time, in about a second. It catches a home that reads on after it has given its count, and a host that thaws on resumption.
