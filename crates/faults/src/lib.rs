@@ -68,7 +68,7 @@ pub enum Bug {
     StrayInterruption,
     /// A replay takes any request for the one that is in its log.
     UncheckedReplay,
-    /// A replay whose log ends with the answer to a write makes that write again.
+    /// A replay whose log ends soon after the answer to a write makes that write again.
     ReplayedWrite,
     /// Bodies that keep a log die at random calls, and no loss is one too many. Tests use it to replay all kinds of programs.
     FrequentLosses,

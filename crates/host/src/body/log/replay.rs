@@ -264,12 +264,16 @@ impl Replay {
         if let Some(Entry::Computed(ns)) = self.entries.front() { ns.saturating_mul(2) } else { 0 }
     }
 
-    /// For a planted bug: if the entry just taken was the last, and for a thread in a write, that write counts as never made.
-    fn forget_last_write(&mut self) -> bool {
-        let is_last = self.entries.iter().all(|entry| matches!(entry, Entry::Computed(_) | Entry::Rested));
-        let call = self.previous.filter(|_| is_last).and_then(|tid| self.calls.get_mut(&tid));
+    /// For a planted bug: if the entry just taken was for a thread in a write, and few calls follow, the log ends before that
+    /// write was made. Returns the thread, and how many of its calls are forgotten besides.
+    fn forget_last_write(&mut self) -> Option<(Pid, usize)> {
+        let tid = self.previous?;
+        let later =
+            self.entries.iter().filter(|it| matches!(it, Entry::Call { tid: of, .. } if *of == tid)).take(4).count();
         let is_write = |request: &Request| matches!(request, Request::Packet(it) if it.nr() == libc::SYS_write as u64);
-        call.is_some_and(|call| is_write(&call.request) && call.numbers.take().is_some())
+        self.calls.get_mut(&tid).filter(|call| later < 4 && is_write(&call.request))?.numbers.take()?;
+        (self.entries, self.supply) = (VecDeque::new(), Supply::Exhausted);
+        Some((tid, later))
     }
 
     fn note_progress(&mut self) {
@@ -380,7 +384,11 @@ impl Body {
             }
             Some(Entry::Order(_)) => {
                 let Some(Entry::Order(order)) = self.replayed()?.pop() else { bail!("the log has changed") };
-                if Bug::ReplayedWrite.is_planted() && self.replayed()?.forget_last_write() {
+                if Bug::ReplayedWrite.is_planted()
+                    && let Some((tid, later)) = self.replayed()?.forget_last_write()
+                {
+                    let counter = &mut self.thread(tid)?.sequence_counter;
+                    (0..later).for_each(|_| _ = counter.next_call());
                     return Ok(true);
                 }
                 self.obey_again(*order).await.map(|()| true)
