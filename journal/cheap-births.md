@@ -117,3 +117,11 @@ During the run with 77, the hypervisor withheld 217 s of CPU time, and the bare 
 
 **Both targets are still missed by more than a factor of two**, and the bound is still home's CPU time. No step of a birth is over 0.2 ms: it has some 25 stops, ten messages each way and sixty files under `/proc`, and a fifth of its time goes to wake-ups.
 The tracing threads are at most 35 to 60% busy, and sleep between most stops. Next to try are fewer of them, and letting one wait in `waitid` while it has nothing but stops to expect.
+
+## All together, at `f1cf9f2`
+Three runs in turn with `6ea925e`, on a quiet machine. Peaks, a second:
+
+| | `6ea925e` | `f1cf9f2` | ms of home each, now |
+|---|---|---|---|
+| `births` | 263, 277, 273 | 934, 951, 948 | 6.8 |
+| `script-rate` | 50, 52, 51 | 126, 125, 125 | 53 |

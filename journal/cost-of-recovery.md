@@ -51,3 +51,4 @@ And `chatty`'s cost has fallen more because the run without the flag has become 
 ## A planted bug that no longer bit
 `ReplayedWrite` doubled a write only if the log ended exactly at its answer. After these changes the checker needed three runs to catch it, and then failed to in twelve. Probably the faster clock has shortened that moment.
 The bug now also bites if up to three calls follow the write. The test, its workload and the rule that must break are the same.
+The checker then caught it in five runs of six.
