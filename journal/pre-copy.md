@@ -101,7 +101,7 @@ then still say `Ready`, and take the process with it. A move with only one image
 `precopy::no_change_to_memory_is_missed` failed once, in a whole `make test`. `restless` ended with status 1 on a host, just after it had arrived from home and found all its pages right. Its message was lost, and the harness now prints it.
 It did not fail again in five runs of the test, or in 2,280 further moves, some with forty times the rate of changes and on busy cores.
 
-With five such jobs at once on nodes of one core, **a write was lost in 7 of 11,400 moves. This is open.** Each time the process was leaving home. None was its first departure, but only a fifth of them all were.
+With five such jobs at once on nodes of one core, **a write was lost in 7 of 11,400 moves. This is open.** Each time the process was leaving home.
 The last write to one or two anonymous pages was missing, made 60 to 210 ms before the end of the move. Most of those pages had been written in the round before as well.
 
 | probe | result |
@@ -109,9 +109,11 @@ The last write to one or two anonymous pages was missing, made 60 to 210 ms befo
 | note what is sent, and compare home's pages with that after the commit | caught one: home had the new bytes and had sent the old. So the source took two written pages for guarded, and the eight others of that write for written |
 | the same comparison inside each freeze | no loss in 6,600 moves, where four were due. It reads every page, so it may hide the fault |
 | one process that writes, guards and scans itself, with and without a huge page, forks and `mprotect` | no loss in 255,000 rounds |
+| its arenas marked `MADV_NOHUGEPAGE` | 3 more lost in 7,469 moves, one at a first departure. So it is not the huge pages of a return |
+| `6ea925e`, without the guard regions that it cannot move | none in 7,971 moves, where three or four were due. So the fault is probably new, or needs guard regions |
 
 A wrong guess was that an earlier round landed after a later one: each is acknowledged. The best guess now is that a writable translation outlives its guard, in the kernel (7.3) or under the hypervisor.
-The logic of the rounds is that of `6ea925e`, but whether that loses writes too was not tried. Next: force a whole flush after guarding, try without huge pages, and else compare a hash of each page that has been written during the move.
+Next: today's binary without guard regions, then a bisection; a whole flush after guarding; and else compare a hash of each page that has been written during the move.
 
 ## Seams
 The search for that found an open wrong answer, which 6ea925e gives too (`tests/cases/joined-in-precopy`). A mapping that is made during a round does not join its guarded neighbours, as natively it would.
