@@ -5,6 +5,15 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 39 further rows once each (34 up to 7d22a8d, 32 up to ce3c95d).
 
+## At f1cf9f24
+This has the fix for the held orphan below. Each run had four cores, beside `make test`. A fourth, 9103 without the flag, was ended after 20 s to free the cores, and has no verdict.
+
+| seed | check | narrowed to | faults | processes | in one job | moves | lost | recovered | rejoined | cores busy | broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9105 large `--recover` | new |  | 16 | 49 | 12 | 36 | 0 | 7 | 5 | 55% | nothing |
+| 9105 large | new |  | 19 | 126 | 64 | 27 | 13 | 0 | 0 | 68% | nothing |
+| 9103 packed `--recover` | new |  | 11 | 170 | 52 | 18 | 0 | 11 | 5 | 80% | nothing |
+
 ## At f948b765
 These runs were made by one who had written none of roam. Each had **four cores**, so each node had 0.6 of one, while `make test` or builds used the rest of the machine. None was repeated.
 *Old* is the check before the additions below, and *new* after them.
@@ -18,6 +27,10 @@ These runs were made by one who had written none of roam. Each had **four cores*
 | 9104 small | new |  | 21 | 149 | 45 | 109 | 13 | 0 | 0 | 48% | nothing |
 | 9104 small `--recover` | new |  | 20 | 131 | 35 | 130 | 1 | 13 | 5 | 68% | nothing |
 | 9106 brisk | new |  | 109 | 352 | 48 | 197 | 131 | 0 | 0 | 70% | nothing |
+| 9108 mixed `--recover` | new |  | 14 | 126 | 33 | 81 | 1 | 9 | 0 | 67% | nothing |
+| 9108 mixed | new |  | 15 | 148 | 44 | 47 | 10 | 0 | 0 | 55% | nothing |
+| 9107 tight `--recover` | new |  | 12 | 36 | 6 | 23 | 0 | 4 | 3 | 77% | nothing |
+| 9107 tight | new |  | 13 | 43 | 10 | 18 | 5 | 0 | 0 | 78% | nothing |
 
 | run | what the record shows | cause |
 |---|---|---|
@@ -27,7 +40,7 @@ These runs were made by one who had written none of roam. Each had **four cores*
 
 Of `commands`, only the five new ones were run here. V12, V13, V15 and U14 held; a first U14 was ended early, to free the cores.
 U13 **failed** at first, on nodes with 0.7 of a core: for a job with eight workers on four nodes that got 2.3 cores, `roam why --job` said `round-trips`, and the check wanted `cluster`.
-Calls do wait on a throttled home, so that may be true; it was not looked into. The check now has whole cores, and held.
+Calls do wait on a throttled home, so that may be true; it was not looked into. The check now has whole cores, and held. All five fail with `--spoil`.
 
 ### What was added to the check
 From here on a seed gives other jobs and faults than before. The four habits were first run without roam, and gave no wrong answer.
