@@ -6,13 +6,20 @@ The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drain
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 39 further rows once each (34 up to 7d22a8d, 32 up to ce3c95d).
 
 ## At f1cf9f24
-This has the fix for the held orphan below. Each run had four cores, beside `make test`. A fourth, 9103 without the flag, was ended after 20 s to free the cores, and has no verdict.
+This has the fix for the held orphan below. Each run had four cores, beside `make test`. A first run of 9103 without the flag was ended after 20 s to free the cores, and has no verdict.
 
 | seed | check | narrowed to | faults | processes | in one job | moves | lost | recovered | rejoined | cores busy | broken |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 9105 large `--recover` | new |  | 16 | 49 | 12 | 36 | 0 | 7 | 5 | 55% | nothing |
 | 9105 large | new |  | 19 | 126 | 64 | 27 | 13 | 0 | 0 | 68% | nothing |
 | 9103 packed `--recover` | new |  | 11 | 170 | 52 | 18 | 0 | 11 | 5 | 80% | nothing |
+| 9118 crowd `--recover` | new |  | 18 | 362 | 91 | 441 | 15 | 181 | 0 | 91% | nothing |
+| 9103 packed | new |  | 11 | 321 | 52 | 13 | 30 | 0 | 0 | 79% | nothing |
+
+`commands`: all 39 held, on four cores.
+
+**This is not a whole round.** With those at f948b765, seven of the eight kinds of load were run with and without `--recover`, and `calm`, which is for B12, not at all. The run that showed the held orphan was not made again.
+`spoil.py` was not run, so its five new spoils are untried.
 
 ## At f948b765
 These runs were made by one who had written none of roam. Each had **four cores**, so each node had 0.6 of one, while `make test` or builds used the rest of the machine. None was repeated.
