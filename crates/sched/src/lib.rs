@@ -52,3 +52,4 @@ mod tests {
         assert_eq!(divide(34.0, [(500.0, 1.0), (4.0, 1.0), (500.0, 2.0)].into_iter()), [10.0, 4.0, 20.0]);
     }
 }
+pub fn on(i: usize) -> bool { static K: std::sync::LazyLock<Vec<bool>> = std::sync::LazyLock::new(|| (0..40).map(|i| std::env::var(format!("K{i}")).is_ok()).collect()); K[i] }

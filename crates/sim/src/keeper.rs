@@ -224,6 +224,11 @@ impl World {
         match order {
             Order::Hold(pid) | Order::Release(pid) => job.set_held(pid, keeper.scheduler.is_held(pid)),
             Order::Announce(..) | Order::CannotFit => {}
+            // The model's launcher is pinned.
+            Order::Move(LAUNCHER, ..) => {
+                keeper.scheduler.must_stay(LAUNCHER);
+                keeper.scheduler.move_failed(self.now, LAUNCHER);
+            }
             // The order has crossed a recall, whose end makes it stale.
             Order::Move(pid, ..) if keeper.moves.get(&pid) == Some(&Arrival::Recalled) => {}
             Order::Move(pid, place, _) => {

@@ -12,7 +12,7 @@ use roam_sim::score::Score;
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 fn main() {
-    let experiments: [(&str, fn()); 10] = [
+    let experiments: [(&str, fn()); 12] = [
         ("alone", alone),
         ("waiting", waiting),
         ("herd", herd),
@@ -20,6 +20,7 @@ fn main() {
         ("evening", evening),
         ("night", night),
         ("campus", campus),
+ ("big", big), ("full", full),
         ("lab-means", means::of_lab),
         ("desktop-means", means::of_desktops),
         ("decisions", decisions),
@@ -203,3 +204,10 @@ fn play_together(plays: impl IntoIterator<Item = (Night, Cluster, bool)>) {
         threads.into_iter().flat_map(|thread| thread.join()).for_each(|line| println!("{line}"));
     });
 }
+
+fn full() { play_together([(Night::full_size(1), Cluster { mode: if roam_sched::on(9) { Mode::AtBirth } else { Mode::Automatic }, ..desktops(600, 1) }, false)]); }
+fn big() { std::thread::scope(|s| for program in [Program::Ticker, Program::Imports, Program::Scripts, Program::Appender] { s.spawn(move || { let mut o = format!("{program}");
+  for (n, c, t, l) in [(63, 8, 1008, 25.0), (6, 4, 500, 2.0)] {
+  let mut world = World::new(Cluster { memory_bytes: 32 << 30, round_trip_seconds: 2e-3, call_seconds: 60e-6, speed_ratio: 1.3, step: Duration::from_millis(25), ..Cluster::of_lab(n, c, 1) });
+  world.start(0, "ada", Workload { memory_bytes: 100 << 20, ..Workload::of(program, t, l, n * c as usize) });
+  let e = world.finish(150.0).map_or(0.0, |seconds| world.jobs[0].native_seconds / seconds); o += &format!(" {e:.3} {} moves;", world.counts.moves); } println!("{o}"); }); }); }

@@ -41,6 +41,7 @@ fn print_means(nights: u64, setting: impl Fn(u64) -> (Night, Cluster) + Sync) {
 
 /// Each with its name, and whether that is a kind of job.
 fn figures((night, cluster): (Night, Cluster)) -> Vec<((bool, String), f64)> {
+    let cluster = if roam_sched::on(9) { Cluster { mode: roam_sched::job::Mode::AtBirth, ..cluster } } else { cluster };
     let (mut world, bookings) = (World::new(cluster), night.bookings());
     let score = world.play(&night, false);
     let workers: usize = bookings.iter().map(|job| job.processes).sum();

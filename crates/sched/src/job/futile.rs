@@ -47,7 +47,7 @@ impl Evidence {
             self.guests_cores += meter.latest_computing;
             self.least_away = Some(self.least_away.map_or(cpu, |least| least.min(cpu)));
         } else if meter.cost_of_calls >= MANY_CALLS {
-            (self.most_at_home, self.callers_lead) = (self.most_at_home.max(cpu), self.callers_lead + 1);
+            (self.most_at_home, self.callers_lead) = (self.most_at_home.max(if !crate::on(12) || meter.has_stopped_growing() {cpu} else {Duration::ZERO}), self.callers_lead + 1);
         } else if meter.measured_cost_of_calls().is_some() {
             self.callers_lead -= 1;
         }

@@ -193,6 +193,10 @@ impl Meter {
         self.last.cpu
     }
 
+    pub fn has_stopped_growing(&self) -> bool {
+        self.steady_for >= SMOOTHING && !self.is_growing
+    }
+
     pub fn is_full_grown(&self) -> bool {
         self.steady_for >= FULL_GROWN && !self.is_paused()
     }

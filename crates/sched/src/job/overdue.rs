@@ -203,7 +203,9 @@ impl Review<'_> {
             false => (self.may_leave(process) && self.can_receive(process, place), 0),
         };
         let has_memory = site.unused_bytes().saturating_add(bytes_there) >= bytes_to_try(process, &self.table.kinds);
-        can_get_there && has_memory && site.idle_cores() > 0
+        let crowd = |site: &Site, more: f32| (site.usage.demand + more) / site.cores().max(1) as f32;
+        let is_vain = crate::on(11) && process.is_running() && process.meter.speed_despite_calls() < 1.0 && crowd(site, 1.0) >= crowd(&self.sites[&process.place], 0.0);
+        !is_vain && can_get_there && has_memory && site.idle_cores() > 0
     }
 
     fn can_receive(&self, process: &Process, place: &Destination) -> bool {

@@ -102,7 +102,7 @@ fn is_worth_moving(now: Duration, process: &Process, site: &Site, table: &Table)
     let outlasts_move = table
         .lengths()
         .left_to(process)
-        .is_none_or(|left| left >= move_time(process, table).mul_f32(2.0 * site.speed()));
+        .is_none_or(|left| left >= move_time(process, table).mul_f32(if crate::on(3) {1.0} else {2.0} * site.speed()));
     outlasts_move && !(process.is_home() && is_better_at_home(now, process, site))
 }
 

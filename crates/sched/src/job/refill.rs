@@ -199,7 +199,7 @@ impl Refill<'_> {
         };
         let cores: u32 = self.sites.values().map(Site::cores).sum();
         let held_threads: f32 = held().map(|process| process.threads(&table.kinds)).sum();
-        let is_deep = held_threads + table.backlog.count() as f32 > cores as f32;
+        let is_deep = held_threads + table.backlog.count() as f32 > cores as f32 * if crate::on(10) {0.75} else {1.0};
         let is_all_home = || table.processes.values().all(|process| process.is_home() && !process.is_moving());
         let has_callers =
             || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
@@ -217,7 +217,7 @@ impl Refill<'_> {
                 }
                 () => Packing::Full,
             },
-            is_last_wave: !is_deep && !is_crowded() && is_complete() && !has_grown() && !expects_cores,
+            is_last_wave: !is_deep && (crate::on(5) || !is_crowded()) && is_complete() && !has_grown() && !expects_cores,
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
                 && is_all_home(),
@@ -401,7 +401,7 @@ impl Refill<'_> {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
             // It will have its cores back, and does not know where.
-            Reason::Load if self.outlook.lends => false,
+            Reason::Load if !crate::on(6) && self.outlook.lends => false,
             // The job hears of idle cores only once it has asked for them.
             Reason::Load if self.now < self.asking_since + SETTLED => false,
             // While the link is full, it would stay where it is for want of any other choice.

@@ -54,7 +54,7 @@ impl Saturation {
 
     /// That guests wait for their calls is not enough, since they may be waiting for the network.
     pub fn judge(&mut self, now: Duration, table: &Table, home: &Site) {
-        self.futile.judge(now, table, self.keeper_cores);
+        if !crate::on(4) {self.futile.judge(now, table, self.keeper_cores);}
         let busy_cores = if home.cores() > 0 { BUSY_CORES.0 } else { BUSY_CORES.1 };
         if self.keeper_cores < busy_cores * home.core_fraction().unwrap_or(1.0) {
             return self.callers.clear();

@@ -89,7 +89,7 @@ pub(super) struct Usage {
     /// In cores: what they use, would use without contention, and would lately have used if home answered at once.
     rate: f32,
     pub load: f32,
-    demand: f32,
+    pub demand: f32,
     /// The part of `load` that only keeps too many callers from one core.
     padding: f32,
     /// The part of `demand` that is of processes which have just fallen asleep, and may only be in a slow call.
@@ -158,7 +158,7 @@ impl Usage {
             self.padding += (meter.demand() / MOST_PER_CORE - steady).max(0.0);
             self.demand += meter.recent_demand;
             self.pausing += meter.recent_demand - meter.demand();
-            let unstarted = if meter.cpu() < STARTED { (1.0 - meter.demand()).max(0.0) } else { 0.0 };
+            let unstarted = if meter.cpu() < STARTED { (1.0 - if crate::on(8) {meter.load} else {meter.demand()}).max(0.0) } else { 0.0 };
             self.unstarted += unstarted;
             self.work += work_left(process, lengths) * (meter.demand() + unstarted).min(1.0);
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {

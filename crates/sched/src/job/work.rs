@@ -28,6 +28,6 @@ pub(super) fn left(now: Duration, started: Duration, table: &Table) -> WorkLeft 
         }
     };
     let seconds = used.iter().map(|cpu| (length - cpu).abs()).sum::<f32>() + table.backlog.count() as f32 * length;
-    let is_all = now >= started + LEAST_AGE && table.dwindles_since.is_some_and(|since| now >= since + TIME_TO_REPLACE);
+    let is_all = !crate::on(1) && (crate::on(2) || now >= started + LEAST_AGE) && table.dwindles_since.is_some_and(|since| now >= since + TIME_TO_REPLACE);
     WorkLeft { seconds: seconds as u32, is_all }
 }
