@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roam_protocol::local::Destination;
+use roam_protocol::local::{Advice, Destination};
 use roam_protocol::placement::{Claim, Grant, Report};
 use roam_protocol::{JobKey, NodeId};
 use roam_sched::node::{self, Limits, Step};
 
-use crate::{Cluster, World};
+use crate::model::Job;
+use crate::{Cluster, Hardware, World};
 
 const GOSSIP_ROUND: Duration = Duration::from_millis(500);
+/// A daemon gives up on a claim after this long.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 const DIGEST_BYTES: usize = 1300;
 
 pub struct Node {
@@ -19,14 +22,22 @@ pub struct Node {
     pub owner_threads: u32,
     /// The work that it does in a second of CPU time.
     pub(crate) speed: f64,
-    /// The cores that images took in the last step.
-    pub(crate) transfer_load: f64,
+    pub(crate) hardware: Hardware,
+    pub(crate) is_up: bool,
+    /// In the last step: the cores that were busy, those that bytes took, and the part of that which was for guests.
+    pub(crate) busy_cores: f64,
+    pub(crate) copying: f64,
+    pub(crate) copying_for_guests: f64,
+    /// Sent and received in the last step.
+    pub(crate) link_bytes: [f64; 2],
+    /// Since the daemon last measured: the CPU time of its own programs, and of each job's guests.
     pub(crate) own_cpu: f64,
+    pub(crate) guests_cpu: BTreeMap<usize, f64>,
     pub(crate) used_bytes: u64,
     /// The number and the memory of each job's guests, by the index of the job.
     pub(crate) guests: BTreeMap<usize, (u32, u64)>,
-    /// When it has each job's files.
-    pub(crate) warm: BTreeMap<usize, Duration>,
+    /// The jobs whose files it has, or is fetching.
+    pub(crate) warm: BTreeSet<usize>,
     known: BTreeSet<usize>,
     has_news: bool,
     last_tick: Duration,
@@ -37,7 +48,10 @@ pub(crate) enum Message {
     Reports(Vec<Report>),
     Claim(JobKey, Claim, Report),
     Answer(JobKey, Option<Grant>, Report),
+    NoAnswer(JobKey, NodeId),
     Prompt(JobKey, NodeId),
+    /// From membership.
+    Dead(usize),
 }
 
 pub(crate) fn name_of(index: usize) -> NodeId {
@@ -48,19 +62,30 @@ pub(crate) fn index_of(node: &NodeId) -> usize {
     node.0[1..].parse().expect("every node is named by `name_of`")
 }
 
+fn boot(index: usize, hardware: Hardware, now: Duration, random: &mut fastrand::Rng) -> node::Node {
+    let total_bytes = hardware.memory_bytes;
+    let limits = Limits { slots: hardware.cores, reserve_cores: 0, total_bytes, reserve_bytes: total_bytes / 8 };
+    node::Node::new(name_of(index), limits, 0, 1 + now.as_micros() as u64, random.u64(..))
+}
+
 impl Node {
     pub(crate) fn new(index: usize, cluster: &Cluster, random: &mut fastrand::Rng) -> Node {
-        let total_bytes = cluster.memory_bytes;
-        let limits = Limits { slots: cluster.cores, reserve_cores: 0, total_bytes, reserve_bytes: total_bytes / 8 };
+        let hardware = cluster.hardware_of(index);
         Node {
-            placer: node::Node::new(name_of(index), limits, 0, 1, random.u64(..)),
+            placer: boot(index, hardware, Duration::ZERO, random),
             owner_threads: 0,
             speed: cluster.speed_ratio.powf(random.f64() - 0.5),
-            transfer_load: 0.0,
+            hardware,
+            is_up: true,
+            busy_cores: 0.0,
+            copying: 0.0,
+            copying_for_guests: 0.0,
+            link_bytes: [0.0; 2],
+            guests_cpu: BTreeMap::new(),
             own_cpu: 0.0,
             used_bytes: 0,
             guests: BTreeMap::new(),
-            warm: BTreeMap::new(),
+            warm: BTreeSet::new(),
             known: BTreeSet::new(),
             has_news: false,
             last_tick: Duration::ZERO,
@@ -82,6 +107,27 @@ impl World {
         }
     }
 
+    /// Boots a node that has crashed, with a daemon that remembers nothing.
+    pub fn restart(&mut self, index: usize) {
+        let (now, node) = (self.now, &mut self.nodes[index]);
+        if !std::mem::replace(&mut node.is_up, true) {
+            node.placer = boot(index, node.hardware, now, &mut self.random);
+            (node.last_tick, node.next_round, node.own_cpu) = (now, now, 0.0);
+            let report = node.placer.report(now).clone();
+            for other in 0..self.nodes.len() {
+                if other != index && self.nodes[other].is_up {
+                    let theirs = self.nodes[other].placer.report(now).clone();
+                    self.nodes[other].with_news().meet(now, report.clone());
+                    self.nodes[index].with_news().meet(now, theirs);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn announce_death(&mut self, dead: usize, delay: Duration) {
+        (0..self.nodes.len()).for_each(|node| self.send(node, delay, Message::Dead(dead)));
+    }
+
     fn measure_memory(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         node.known.extend(node.guests.keys());
@@ -90,15 +136,23 @@ impl World {
             node.placer.ledger.set_use(self.jobs[job].key, &name_of(self.jobs[job].home), guests, bytes);
         }
         node.known.retain(|job| node.guests.contains_key(job));
-        node.placer.ledger.set_available(self.cluster.memory_bytes.saturating_sub(node.used_bytes));
+        node.placer.ledger.set_available(node.hardware.memory_bytes.saturating_sub(node.used_bytes));
     }
 
     pub(crate) fn tick_daemon(&mut self, index: usize) {
+        if !self.nodes[index].is_up {
+            return;
+        }
         let (now, interval) = (self.now, self.now - self.nodes[index].last_tick);
         if interval >= self.nodes[index].placer.tick_period() {
             self.measure_memory(index);
             let node = &mut self.nodes[index];
             let own_load = (std::mem::take(&mut node.own_cpu) / interval.as_secs_f64()) as f32;
+            let guests_cpu = std::mem::take(&mut node.guests_cpu);
+            for job in node.guests.keys() {
+                let cores = guests_cpu.get(job).map_or(0.0, |seconds| seconds / interval.as_secs_f64());
+                node.placer.ledger.set_load(self.jobs[*job].key, interval, cores as f32);
+            }
             node.with_news().tick(now, interval, own_load);
             node.last_tick = now;
         }
@@ -113,7 +167,7 @@ impl World {
     }
 
     pub(crate) fn poll_daemon(&mut self, index: usize) {
-        if !std::mem::take(&mut self.nodes[index].has_news) {
+        if !std::mem::take(&mut self.nodes[index].has_news) || !self.nodes[index].is_up {
             return;
         }
         for step in self.nodes[index].placer.poll(self.now) {
@@ -125,7 +179,7 @@ impl World {
                 Step::Prompt(key, home) => {
                     self.send_datagram(index_of(&home), Duration::ZERO, Message::Prompt(key, name_of(index)))
                 }
-                Step::Advise(key, outlook) => self.scheduler_of(key).advised(outlook),
+                Step::Advise(key, outlook) => self.advise(key, Advice::Outlook(outlook)),
                 Step::Release(key, node) => self.claim(index, key, &node, Claim::default()),
             }
         }
@@ -141,6 +195,14 @@ impl World {
 
     pub(crate) fn deliver(&mut self, to: usize, message: Message) {
         let place = |node: NodeId| if index_of(&node) == to { Destination::Home } else { Destination::Node(node) };
+        match message {
+            Message::Claim(key, _, report) if !self.nodes[to].is_up => {
+                return self.send(index_of(&report.node), CLAIM_PATIENCE, Message::NoAnswer(key, name_of(to)));
+            }
+            _ if !self.nodes[to].is_up => return,
+            Message::Dead(node) if self.nodes[node].is_up => return,
+            _ => {}
+        }
         if matches!(message, Message::Claim(..)) {
             self.measure_memory(to);
         }
@@ -157,16 +219,19 @@ impl World {
             Message::Answer(key, grant, report) => {
                 let host = report.node.clone();
                 placer.hear(now, report);
-                self.scheduler_of(key).answered(now, place(host), grant);
+                self.advise(key, Advice::Answer { place: place(host), host: None, grant });
             }
-            Message::Prompt(key, host) => self.scheduler_of(key).prompted(place(host)),
+            Message::NoAnswer(key, host) => {
+                placer.avoid(now, &host);
+                self.advise(key, Advice::Answer { place: place(host), host: None, grant: None });
+            }
+            Message::Prompt(key, host) => self.advise(key, Advice::Prompt(place(host))),
+            Message::Dead(node) => placer.peer_reports.forget(&name_of(node)),
         }
     }
 
-    fn scheduler_of(&mut self, key: JobKey) -> &mut roam_sched::job::Scheduler {
-        let job = &mut self.jobs[u128::from_le_bytes(key.0) as usize - 1];
-        job.has_news = true;
-        &mut job.scheduler
+    fn advise(&mut self, key: JobKey, advice: Advice) {
+        self.keepers[Job::index_of(key)].advise(self.now, advice);
     }
 
     fn send_datagram(&mut self, to: usize, delay: Duration, message: Message) {

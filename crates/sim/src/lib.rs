@@ -1,17 +1,22 @@
 //! A seeded simulation of a cluster around the real placement code. `cargo run --release -p roam-sim` compares policies.
 //!
-//! Time goes in fixed steps. In each, cores are shared among runnable processes (guests get what the node's own leave
-//! over, by their grants), each node's link is shared among the images on it, and messages that are due arrive. A process
-//! that is away waits a round trip for each call, and a job's first process on a host waits for the job's files. Calls and
-//! images take CPU time at both ends, and a pool's workers take their tasks one after the other.
+//! | part | has |
+//! |---|---|
+//! | `model` | the world: cores, links, memory, programs and faults, at roam's measured costs |
+//! | `keeper`, `daemons` | the thin layers that drive a job's scheduler and a node's ledger |
+//! | `checks` | what must hold after each step, and after a healing |
+//! | [`night`], [`record`], [`score`] | what is played, what the lab made of it, and how both are judged |
+//!
+//! Time goes in fixed steps. In each, processes compute, bytes cross links, keepers hear of that, and messages that are due arrive.
 //!
 //! [`handoff`] is a simulation of its own, of the hand-off, the lease and the clock.
 
+mod checks;
 mod daemons;
 pub mod handoff;
-mod keepers;
+mod keeper;
+mod model;
 pub mod night;
-mod physics;
 mod playing;
 pub mod record;
 mod scenario;
@@ -22,8 +27,9 @@ use std::fmt;
 use std::time::Duration;
 
 use daemons::{Message, Node};
-use keepers::Job;
-pub use scenario::{Behaviour, Cluster, Launch, Workload};
+use keeper::Keeper;
+use model::{Flow, Job};
+pub use scenario::{Behaviour, Cluster, Hardware, Launch, Workload};
 
 pub struct World {
     pub cluster: Cluster,
@@ -31,6 +37,9 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub jobs: Vec<Job>,
     pub counts: Counts,
+    /// One for each job.
+    keepers: Vec<Keeper>,
+    flows: Vec<Flow>,
     /// By time of arrival, and order of sending.
     mail: BTreeMap<(Duration, u64), (usize, Message)>,
     sent: u64,
@@ -42,7 +51,12 @@ pub struct Counts {
     pub moves: u64,
     pub bytes_moved: u64,
     pub claims: u64,
-    /// The largest part of its memory that any node has used. Above 1 a real one would have killed something.
+    pub failed_moves: u64,
+    pub forced_returns: u64,
+    /// Guests that were put on a disk, and processes that went with their hosts.
+    pub paged: u64,
+    pub lost: u64,
+    /// The largest part of its memory that any node has used.
     pub fullest: f64,
     /// How long the owners who came back in a morning had guests.
     pub eviction: Duration,
@@ -63,16 +77,20 @@ impl World {
     pub fn new(cluster: Cluster) -> World {
         let mut random = fastrand::Rng::with_seed(cluster.seed);
         let nodes = (0..cluster.nodes).map(|index| Node::new(index, &cluster, &mut random)).collect();
-        let (now, jobs, counts, mail) = Default::default();
-        let mut world = World { cluster, now, nodes, jobs, counts, mail, sent: 0, random };
+        let (now, jobs, counts, keepers, flows, mail) = Default::default();
+        let mut world = World { cluster, now, nodes, jobs, counts, keepers, flows, mail, sent: 0, random };
         world.introduce_nodes();
         world
     }
 
+    pub fn cores(&self) -> usize {
+        self.nodes.iter().map(|node| node.hardware.cores as usize).sum()
+    }
+
     /// Returns the job's index.
     pub fn start(&mut self, home: usize, user: &str, workload: Workload) -> usize {
-        let job = Job::new(self, home, user, workload);
-        self.jobs.push(job);
+        self.keepers.push(Keeper::new(self, home, user));
+        self.jobs.push(Job::new(self, home, workload));
         self.jobs.len() - 1
     }
 
@@ -107,6 +125,9 @@ impl World {
         self.now += self.cluster.step;
         self.compute();
         self.transfer();
+        self.notice_losses();
+        self.count_memory();
+        self.tend_paused_guests();
         (0..self.nodes.len()).for_each(|index| self.tick_daemon(index));
         (0..self.jobs.len()).for_each(|index| self.tick_keeper(index));
         // A message takes half a round trip, so a step has room for only so many answers to answers.
@@ -121,6 +142,7 @@ impl World {
                 self.deliver(to, message);
             }
         }
+        self.check();
     }
 
     fn send(&mut self, to: usize, delay: Duration, message: Message) {

@@ -1,9 +1,12 @@
 //! Prints the simulated comparisons of `journal/grants.md`. Arguments choose among them by name.
+//! `roam-sim lab [FILE]` holds the simulator against nights that the lab has recorded.
 
 use std::time::Duration;
 
 use roam_sched::job::Mode;
 use roam_sim::night::{Night, Program};
+use roam_sim::record::Record;
+use roam_sim::score::Score;
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 fn main() {
@@ -18,12 +21,45 @@ fn main() {
         ("decisions", decisions),
     ];
     let chosen: Vec<String> = std::env::args().skip(1).collect();
+    if chosen.first().is_some_and(|word| word == "lab") {
+        let read = |path| std::fs::read_to_string(path).expect("read the record");
+        let text = chosen.get(1).map_or(include_str!("../lab-nights.txt").into(), read);
+        return Record::parse_all(&text).expect("understand the record").iter().for_each(compare);
+    }
     for (name, run) in
         experiments.iter().filter(|(name, _)| chosen.is_empty() || chosen.iter().any(|word| word == name))
     {
         println!("\n{name} (simulated)");
         run();
     }
+}
+
+/// The lab's figures, beside the mean and the range of the simulator's.
+fn compare(record: &Record) {
+    const SEEDS: u64 = 8;
+    let (lab, plays): (Score, Vec<_>) = (record.score(), (1..=SEEDS).map(|seed| record.predict(seed)).collect());
+    let row = |name: &str, figure: &dyn Fn(&Score) -> f64| {
+        let mut all: Vec<f64> = plays.iter().map(|(score, _)| figure(score)).collect();
+        all.sort_by(f64::total_cmp);
+        let (lab, mean) = (figure(&lab), all.iter().sum::<f64>() / SEEDS as f64);
+        format!(
+            "  {name:10} lab {lab:.3}, simulated {mean:.3} ({:.2} to {:.2}): {:+.3}",
+            all[0],
+            all[all.len() - 1],
+            mean - lab
+        )
+    };
+    println!("night {}, on {} nodes of {} cores", record.seed, record.nodes, record.cores);
+    for (index, job) in record.jobs.iter().enumerate() {
+        let moves = plays.iter().map(|(_, moves)| moves[index]).sum::<u64>() / SEEDS;
+        println!(
+            "{}; moves {} and {moves}",
+            row(&job.program.to_string(), &|score| score.efficiencies[index]),
+            job.moves
+        );
+    }
+    println!("{}\n{}", row("median", &Score::median), row("slowest", &Score::slowest));
+    println!("{}", row("goodput", &|score| score.goodput));
 }
 
 /// Each workload on the lab's six desktops, and on twenty of the real size.
@@ -36,9 +72,10 @@ fn alone() {
     for (program, tasks, seconds, nodes, cores, megabytes) in
         lab.into_iter().chain([(Program::Farm, 30, 20.0, 6, 4, 50)]).chain(large)
     {
-        let mut world = World::new(Cluster { cores, memory_bytes: u64::from(cores) << 32, ..Cluster::of(nodes, 1) });
+        let mut world =
+            World::new(Cluster { memory_bytes: u64::from(cores) << 32, ..Cluster::of_lab(nodes, cores, 1) });
         let workload = Workload::of(program, tasks, seconds, nodes * cores as usize);
-        world.start(0, "ada", Workload { memory_bytes: megabytes << 20, ..workload });
+        world.start(0, "ada", Workload { memory_bytes: (program.megabytes(megabytes) as u64) << 20, ..workload });
         let efficiency = world.finish(3600.0).map_or(0.0, |seconds| world.jobs[0].native_seconds / seconds);
         println!("  {program:?}, {tasks} x {seconds} s on {nodes} x {cores} cores: {efficiency:.3}; {}", world.counts);
     }
@@ -140,7 +177,7 @@ fn decisions() {
 }
 
 fn desktops(nodes: usize, seed: u64) -> Cluster {
-    Cluster { cores: 8, memory_bytes: 16 << 30, step: Duration::from_millis(250), ..Cluster::of(nodes, seed) }
+    Cluster { memory_bytes: 16 << 30, step: Duration::from_millis(250), ..Cluster::of_lab(nodes, 8, seed) }
 }
 
 fn play_together(plays: impl IntoIterator<Item = (Night, Cluster, bool)>) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use roam_sched::job::Mode;
 
 use crate::night::Program;
+use crate::score::Outcome;
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -13,9 +14,11 @@ pub struct Cluster {
     pub cores: u32,
     pub memory_bytes: u64,
     pub link_bytes_per_second: f64,
+    /// If there are any, the nodes have these in turn instead.
+    pub unequal: Vec<Hardware>,
     /// What a call home takes.
     pub round_trip_seconds: f64,
-    /// The CPU time that a byte of an image, and a call home, take at each end.
+    /// The CPU time that a byte of an image takes at its sender, and a call home at each end.
     pub byte_seconds: f64,
     pub call_seconds: f64,
     /// The slowest node takes this many times as long as the fastest for the same work.
@@ -26,12 +29,30 @@ pub struct Cluster {
     pub gossip_delay: Duration,
     /// The part of all datagrams that is lost.
     pub loss: f64,
+    /// The part of all moves that fails, just before the commit.
+    pub failing_moves: f64,
     pub mode: Mode,
     pub step: Duration,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    pub cores: u32,
+    pub memory_bytes: u64,
+    pub link_bytes_per_second: f64,
+}
+
 impl Cluster {
-    /// One-core nodes with 8 GB, 1 Gbit/s and a round trip of 1 ms.
+    pub(crate) fn hardware_of(&self, node: usize) -> Hardware {
+        let Cluster { cores, memory_bytes, link_bytes_per_second, .. } = *self;
+        self.unequal.iter().cycle().nth(node).copied().unwrap_or(Hardware {
+            cores,
+            memory_bytes,
+            link_bytes_per_second,
+        })
+    }
+
+    /// One-core nodes with 8 GB, 1 Gbit/s and a round trip of 1 ms. Calls and bytes cost what they do in large batches.
     pub fn of(nodes: usize, seed: u64) -> Cluster {
         Cluster {
             seed,
@@ -39,6 +60,7 @@ impl Cluster {
             cores: 1,
             memory_bytes: 8 << 30,
             link_bytes_per_second: 118e6,
+            unequal: Vec::new(),
             round_trip_seconds: 1.2e-3,
             byte_seconds: 1e-9,
             call_seconds: 12e-6,
@@ -46,9 +68,15 @@ impl Cluster {
             slowness: 1.0,
             gossip_delay: Duration::ZERO,
             loss: 0.0,
+            failing_moves: 0.0,
             mode: Mode::Automatic,
             step: Duration::from_millis(5),
         }
+    }
+
+    /// The lab's desktops, on which few calls share a message, and bytes come no faster than the link.
+    pub fn of_lab(nodes: usize, cores: u32, seed: u64) -> Cluster {
+        Cluster { cores, byte_seconds: 1.3e-9, call_seconds: 55e-6, ..Cluster::of(nodes, seed) }
     }
 
     /// The twenty virtual machines of docs/benchmarks.md, as measured during a night.
@@ -81,7 +109,7 @@ pub enum Behaviour {
     SpinningBarrier,
 }
 
-/// How the launcher starts its tasks, which it does all at once.
+/// How the launcher starts its tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Launch {
     Exec,
@@ -97,10 +125,28 @@ pub struct Workload {
     /// Their CPU times are log-normal, with this mean.
     pub seconds: f64,
     pub sigma: f64,
+    /// If there are any, they have these instead.
+    pub lengths: Vec<f64>,
+    /// The most processes at a time.
+    pub at_once: usize,
     pub memory_bytes: u64,
     pub threads: u32,
     /// Calls home for each second of CPU time.
     pub calls: f64,
+    /// Calls that work only at home, for each second of CPU time.
+    pub returns: f64,
+    /// The period of a timer whose signal has a handler.
+    pub timer: Option<Duration>,
+    /// Each begins like Python with scipy.
+    pub has_heavy_start: bool,
+    /// A few short commands run at home around each.
+    pub has_wrapper: bool,
+    /// Each fills its memory with one read of a file.
+    pub reads_input: bool,
+    /// Each asks for its memory in one call, which its keeper sees, and not in small pieces.
+    pub allocates_at_once: bool,
+    /// Each has a tenth of its memory for four fifths of its work.
+    pub grows_late: bool,
     /// The programs and libraries that a host has to fetch first.
     pub files_bytes: u64,
     pub launch: Launch,
@@ -108,7 +154,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// The benchmark's sweep, with processes of 50 MB.
+    /// Like the benchmark's sweep, with processes that grow to 50 MB unannounced.
     pub fn sweep(tasks: usize, seconds: f64) -> Workload {
         Workload {
             tasks,
@@ -117,6 +163,15 @@ impl Workload {
             memory_bytes: 50 << 20,
             threads: 1,
             calls: 0.0,
+            lengths: Vec::new(),
+            at_once: usize::MAX,
+            returns: 0.0,
+            timer: None,
+            has_heavy_start: false,
+            has_wrapper: false,
+            reads_input: false,
+            grows_late: false,
+            allocates_at_once: false,
             files_bytes: 3 << 20,
             launch: Launch::Exec,
             behaviour: Behaviour::Compute,
@@ -126,18 +181,23 @@ impl Workload {
     /// One of the benchmark's workloads, on a cluster with so many cores.
     pub fn of(program: Program, tasks: usize, seconds: f64, cores: usize) -> Workload {
         // Even equal work takes a little longer on some machines than on others.
-        let equal = Workload { sigma: 0.03, ..Workload::sweep(tasks, seconds) };
+        let equal = Workload { sigma: 0.03, allocates_at_once: true, ..Workload::sweep(tasks, seconds) };
         let pool = |workers: usize| Workload { launch: Launch::Pool(workers), files_bytes: 60 << 20, ..equal.clone() };
         match program {
-            Program::Sweep => Workload::sweep(tasks, seconds),
+            Program::Sweep => Workload { sigma: program.sigma(), ..equal },
             Program::Farm => Workload { launch: Launch::Fork, ..equal },
             Program::Pool | Program::WidePool => pool(program.at_once(tasks, cores)),
-            Program::Threads => Workload { threads: 2, ..equal },
+            Program::Threads => Workload { threads: 2, grows_late: true, ..equal },
             Program::Appender => Workload { calls: 1000.0, ..equal },
-            Program::Chatty | Program::Ticker => Workload { calls: 100.0, ..equal },
-            Program::Imports => Workload { files_bytes: 150 << 20, ..equal },
-            Program::Pipelines => Workload { sigma: program.sigma(), ..equal },
-            Program::Scripts | Program::Table => equal,
+            Program::Chatty => Workload { calls: 100.0, ..equal },
+            Program::Ticker => Workload { calls: 100.0, timer: Some(Duration::from_millis(500)), ..equal },
+            Program::Imports => Workload { has_heavy_start: true, files_bytes: 90 << 20, ..equal },
+            Program::Pipelines => {
+                let (sigma, at_once) = (program.sigma(), program.at_once(tasks, cores));
+                Workload { sigma, at_once, calls: 10.0, has_wrapper: true, ..equal }
+            }
+            Program::Scripts => Workload { has_wrapper: true, ..equal },
+            Program::Table => Workload { reads_input: true, ..equal },
         }
     }
 
@@ -147,10 +207,25 @@ impl Workload {
     }
 
     pub(crate) fn processes(&self) -> usize {
-        if let Launch::Pool(workers) = self.launch { workers } else { self.tasks }
+        if let Launch::Pool(workers) = self.launch { workers } else { self.tasks.min(self.at_once) }
+    }
+
+    /// That of a job with tasks of these lengths, before any has ended.
+    pub(crate) fn outcome(&self, start: f64, lengths: &[f64]) -> Outcome {
+        Outcome {
+            start,
+            work: lengths.iter().sum(),
+            longest: lengths.iter().copied().fold(0.0, f64::max) / f64::from(self.threads),
+            most_cores: self.processes() * self.threads as usize,
+            correct: true,
+            ..Outcome::default()
+        }
     }
 
     pub(crate) fn draw(&self, random: &mut fastrand::Rng) -> Vec<f64> {
+        if !self.lengths.is_empty() {
+            return self.lengths.clone();
+        }
         let mut normal = || (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
         (0..self.tasks).map(|_| self.seconds * (self.sigma * (normal() - self.sigma / 2.0)).exp()).collect()
     }

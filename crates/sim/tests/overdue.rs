@@ -54,7 +54,7 @@ fn processes_that_have_begun_to_make_many_calls_are_tried_on_a_node_that_falls_i
         world.run_for(5.0);
         world.nodes[1].owner_threads = 0;
         world.run_for(10.0);
-        assert!(!world.jobs[0].why_youngest_waits(world.now).unwrap().contains("saturated"));
+        assert!(!world.why_youngest_waits(0).unwrap().contains("saturated"));
         world.run_until(PROMISE_SECONDS - 10.0, |world| all_nodes_run(world, 1)).unwrap();
     }
 }
@@ -69,7 +69,7 @@ fn home_counts_as_saturated_only_if_calls_keep_its_keeper_busy() {
             world.run_for(20.0);
             world.nodes[7].owner_threads = 0;
             world.run_for(PROMISE_SECONDS);
-            let why = world.jobs[0].why_youngest_waits(world.now).unwrap();
+            let why = world.why_youngest_waits(0).unwrap();
             assert_eq!(why.contains("saturated"), is_saturated, "{why}");
             assert!(is_saturated || all_nodes_run(&world, 1));
         }
