@@ -47,6 +47,15 @@ pub struct Demand {
     pub user: u32,
     pub cores: u32,
     pub waiting: u32,
+    pub work: WorkLeft,
+}
+
+/// The CPU time that jobs have yet to use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkLeft {
+    pub seconds: u32,
+    /// If not, they may need any amount more.
+    pub is_all: bool,
 }
 
 /// All that a job wants of one node. Each claim replaces the last, so it does no harm to lose or repeat one.
@@ -118,6 +127,7 @@ pub struct Need {
     pub cores: u32,
     /// The further cores that it could use.
     pub waiting: u32,
+    pub work: WorkLeft,
     /// The memory that the smallest of its waiting processes needs.
     pub least_bytes: u64,
     /// All the CPU time that its workers have used at home. The daemon takes the rest of the node's load for other programs'.
@@ -129,6 +139,7 @@ pub struct Need {
 pub struct Outlook {
     /// The cores that are the job's by right.
     pub share: u32,
+    pub lends: bool,
     /// The best first. Empty while the job needs nothing.
     pub vacancies: Vec<Vacancy>,
     /// The cores of a typical host.

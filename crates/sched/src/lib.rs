@@ -52,3 +52,5 @@ mod tests {
         assert_eq!(divide(34.0, [(500.0, 1.0), (4.0, 1.0), (500.0, 2.0)].into_iter()), [10.0, 4.0, 20.0]);
     }
 }
+pub fn k(i: usize) -> f32 { static K: std::sync::LazyLock<Vec<f32>> = std::sync::LazyLock::new(|| (0..40).map(|i| std::env::var(format!("K{i}")).map_or(0.0, |v| v.parse().unwrap())).collect()); K[i] } //TMP
+pub fn on(i: usize) -> bool { k(i) > 0.0 } //TMP

@@ -143,6 +143,10 @@ impl World {
             }
         }
         self.check();
+        if roam_sched::k(0) > 0.0 && self.cluster.seed == roam_sched::k(0) as u64 && self.now.as_millis() % (if self.nodes.len() > 20 {20000} else {2000}) == 0 { //TMP
+            let row: String = self.jobs.iter().map(|j| if j.ended.is_some() { "|".into() } else { format!("{:.1} r{} h{} m{}|", j.processes.values().map(|p| p.rate).sum::<f64>(), j.processes.values().filter(|p| !p.held && p.task.is_some()).count(), j.processes.values().filter(|p| p.held).count(), j.moves) }).collect(); //TMP
+            println!("{:4} {:5.1} {row}", self.now.as_secs(), self.jobs.iter().flat_map(|j| j.processes.values()).map(|p| p.rate).sum::<f64>()); //TMP
+        } //TMP
     }
 
     fn send(&mut self, to: usize, delay: Duration, message: Message) {

@@ -1,6 +1,8 @@
 //! Prints the simulated comparisons of `journal/grants.md`. Arguments choose among them by name.
 //! `roam-sim lab [FILE]` holds the simulator against nights that the lab has recorded.
 
+mod means;
+
 use std::time::Duration;
 
 use roam_sched::job::Mode;
@@ -10,7 +12,7 @@ use roam_sim::score::Score;
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 fn main() {
-    let experiments: [(&str, fn()); 8] = [
+    let experiments: [(&str, fn()); 10] = [
         ("alone", alone),
         ("waiting", waiting),
         ("herd", herd),
@@ -18,6 +20,8 @@ fn main() {
         ("evening", evening),
         ("night", night),
         ("campus", campus),
+        ("lab-means", means::of_lab),
+        ("desktop-means", means::of_desktops),
         ("decisions", decisions),
     ];
     let chosen: Vec<String> = std::env::args().skip(1).collect();

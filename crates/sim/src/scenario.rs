@@ -21,6 +21,8 @@ pub struct Cluster {
     /// The CPU time that a byte of an image takes at its sender, and a call home at each end.
     pub byte_seconds: f64,
     pub call_seconds: f64,
+    /// Whether programs pay their [`Workload::drag`].
+    pub has_drag: bool,
     /// The slowest node takes this many times as long as the fastest for the same work.
     pub speed_ratio: f64,
     /// A night's processes take this many times as long as they were booked for.
@@ -64,6 +66,7 @@ impl Cluster {
             round_trip_seconds: 1.2e-3,
             byte_seconds: 1e-9,
             call_seconds: 12e-6,
+            has_drag: false,
             speed_ratio: 1.0,
             slowness: 1.0,
             gossip_delay: Duration::ZERO,
@@ -76,7 +79,7 @@ impl Cluster {
 
     /// The lab's desktops, on which few calls share a message, and bytes come no faster than the link.
     pub fn of_lab(nodes: usize, cores: u32, seed: u64) -> Cluster {
-        Cluster { cores, byte_seconds: 1.3e-9, call_seconds: 55e-6, ..Cluster::of(nodes, seed) }
+        Cluster { cores, byte_seconds: 1.3e-9, call_seconds: 135e-6, has_drag: true, ..Cluster::of(nodes, seed) }
     }
 
     /// The twenty virtual machines of docs/benchmarks.md, as measured during a night.
@@ -133,6 +136,8 @@ pub struct Workload {
     pub threads: u32,
     /// Calls home for each second of CPU time.
     pub calls: f64,
+    /// The further CPU time that it takes under roam for each second of work, as for calls that its host answers.
+    pub drag: f64,
     /// Calls that work only at home, for each second of CPU time.
     pub returns: f64,
     /// The period of a timer whose signal has a handler.
@@ -143,6 +148,8 @@ pub struct Workload {
     pub has_wrapper: bool,
     /// Each fills its memory with one read of a file.
     pub reads_input: bool,
+    /// Or from a file that a host fetches once, as it does programs.
+    pub shares_input: bool,
     /// Each asks for its memory in one call, which its keeper sees, and not in small pieces.
     pub allocates_at_once: bool,
     /// Each has a tenth of its memory for four fifths of its work.
@@ -165,11 +172,13 @@ impl Workload {
             calls: 0.0,
             lengths: Vec::new(),
             at_once: usize::MAX,
+            drag: 0.0,
             returns: 0.0,
             timer: None,
             has_heavy_start: false,
             has_wrapper: false,
             reads_input: false,
+            shares_input: false,
             grows_late: false,
             allocates_at_once: false,
             files_bytes: 3 << 20,
@@ -182,14 +191,14 @@ impl Workload {
     pub fn of(program: Program, tasks: usize, seconds: f64, cores: usize) -> Workload {
         // Even equal work takes a little longer on some machines than on others.
         let equal = Workload { sigma: 0.03, allocates_at_once: true, ..Workload::sweep(tasks, seconds) };
-        let pool = |workers: usize| Workload { launch: Launch::Pool(workers), files_bytes: 60 << 20, ..equal.clone() };
+        let pool = |workers: usize| Workload { launch: Launch::Pool(workers), drag: 0.06, files_bytes: 60 << 20, ..equal.clone() };
         match program {
             Program::Sweep => Workload { sigma: program.sigma(), ..equal },
             Program::Farm => Workload { launch: Launch::Fork, ..equal },
             Program::Pool | Program::WidePool => pool(program.at_once(tasks, cores)),
             Program::Threads => Workload { threads: 2, grows_late: true, ..equal },
-            Program::Appender => Workload { calls: 1000.0, ..equal },
-            Program::Chatty => Workload { calls: 100.0, ..equal },
+            Program::Appender => Workload { calls: 1000.0, drag: 0.12, ..equal },
+            Program::Chatty => Workload { calls: 100.0, drag: 0.27, ..equal },
             Program::Ticker => Workload { calls: 100.0, timer: Some(Duration::from_millis(500)), ..equal },
             Program::Imports => Workload { has_heavy_start: true, files_bytes: 90 << 20, ..equal },
             Program::Pipelines => {
@@ -197,7 +206,7 @@ impl Workload {
                 Workload { sigma, at_once, calls: 10.0, has_wrapper: true, ..equal }
             }
             Program::Scripts => Workload { has_wrapper: true, ..equal },
-            Program::Table => Workload { reads_input: true, ..equal },
+            Program::Table => Workload { shares_input: true, ..equal },
         }
     }
 

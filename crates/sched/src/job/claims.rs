@@ -23,6 +23,7 @@ pub(super) type Sites = IndexMap<Destination, Site, FxBuildHasher>;
 pub(super) struct Lack {
     /// The cores that they would fill: all of them, those that may leave home, and those that could start to move now.
     pub cores: u32,
+    pub held: u32,
     pub cores_away: u32,
     pub cores_at_once: u32,
     /// The cores that they could fill at home now.
@@ -61,6 +62,7 @@ pub(super) struct Claims<'a> {
     pub now: Duration,
     /// Until its demand has been heard, a job is told a share of one core, whatever the cluster has.
     pub is_share_known: bool,
+    pub is_all: bool,
     pub sites: &'a mut Sites,
     pub outlook: &'a mut Outlook,
     pub lack: Lack,
@@ -82,7 +84,7 @@ impl Claims<'_> {
         let at_home = self.sites[&Destination::Home].cores();
         // A job that has lost all its cores on hosts may win one back, unless what it has at home is all of its share.
         let left = self.outlook.share.saturating_sub(if self.is_share_known { at_home } else { 0 });
-        let on_hosts = self.outlook.share.min(cores).saturating_sub(at_home).max(1).min(left) as usize;
+        let on_hosts = self.outlook.share.min(if crate::on(12) { u32::MAX } else { cores }).saturating_sub(at_home).max(1).min(left) as usize;
         let mut hosts: Vec<&mut Site> =
             self.sites.iter_mut().filter(|(place, _)| **place != Destination::Home).map(|(_, site)| site).collect();
         // Small fractions would win no core anywhere.
@@ -90,9 +92,11 @@ impl Claims<'_> {
             hosts.sort_by_key(|site| std::cmp::Reverse((site.cores(), site.cores_needed())));
             hosts.drain(on_hosts..).for_each(|site| site.fair_cores = 0.0);
         }
-        let takers = hosts.iter().map(|site| (site.cores_needed() as f32, site.usage.work.max(1e-3)));
+        let need: u32 = hosts.iter().map(|site| site.cores_needed()).sum();
+        let boost = if self.lack.held == 0 && (!crate::on(28) || (self.is_all && !self.outlook.lends)) { 1.0 + crate::k(15) * (left as f32 / need.max(1) as f32).min(1.0).powf(crate::k(16) + 4.0) } else { 1.0 };
+        let takers = hosts.iter().map(|site| (site.cores_needed() as f32, site.usage.work.max(1e-3).powf(1.0 + crate::k(14))));
         let parts = divide(on_hosts as f32, takers);
-        hosts.iter_mut().zip(parts).for_each(|(site, part)| site.fair_cores = part);
+        hosts.iter_mut().zip(parts).for_each(|(site, part)| site.fair_cores = part * boost);
     }
 
     fn claim_home(&mut self, slots: u32, is_growing: bool) {

@@ -209,7 +209,7 @@ impl Scheduler {
 
     pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
         self.mark(pid);
-        if let Some(process) = self.table.ended(pid, cpu).filter(|process| process.role == Role::Worker) {
+        if let Some(process) = self.table.ended(now, pid, cpu).filter(|process| process.role == Role::Worker) {
             self.home_cpu +=
                 if process.is_home() { cpu.saturating_sub(process.meter.cpu()).min(TICK) } else { Duration::ZERO };
             self.stall.end(now);
@@ -649,7 +649,7 @@ impl Scheduler {
         let is_growing =
             self.table.processes.values().any(|process| process.runs_at_home() && process.meter.is_growing);
         let is_share_known = now >= self.started + RENEWAL;
-        Claims { now, is_share_known, sites: &mut self.sites, outlook: &mut self.outlook, lack, orders: &mut orders }
+        Claims { now, is_all: self.table.work_left(now).is_all, is_share_known, sites: &mut self.sites, outlook: &mut self.outlook, lack, orders: &mut orders }
             .make(self.home_slots, is_growing);
         if (cannot_fit || (is_any_held && self.stall.is_stuck())) && !std::mem::replace(&mut self.has_warned, true) {
             orders.push(Order::CannotFit);
@@ -730,7 +730,7 @@ impl Scheduler {
         let overdue_bytes = self.overdue.asks_for_bytes();
         let least_bytes = lack.least.map(|least| least.bytes).into_iter().chain(overdue_bytes).min().unwrap_or(0);
         let waiting = lack.cores_away.max(in_place).max(overdue_bytes.is_some().into());
-        let need = Need { cores, waiting, least_bytes, home_cpu: self.home_cpu };
+        let need = Need { cores, waiting, work: self.table.work_left(now), least_bytes, home_cpu: self.home_cpu };
         let is_due = |(told, at): &(Need, Duration)| {
             (told.waiting == 0 && need.waiting > 0) || (*told != need && now >= *at + TICK / 2)
         };

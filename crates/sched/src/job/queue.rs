@@ -70,6 +70,8 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
         oversubscribed.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
     oversubscribed.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));
     let surplus = oversubscribed.into_iter().flat_map(|(site, processes)| surplus(now, table, site, processes));
+    let surplus: Vec<_> = surplus.collect();
+    if crate::on(18) { return evicted.into_iter().chain(begun).chain(surplus).chain(newborn).chain(limited).chain(slowed).collect(); }
     evicted.into_iter().chain(begun).chain(newborn).chain(limited).chain(surplus).chain(slowed).collect()
 }
 
@@ -113,7 +115,7 @@ fn surplus(now: Duration, table: &Table, site: &Site, mut processes: Vec<(Birth,
     let (mut leaving, mut load) = (Vec::new(), 0.0);
     for (birth, process) in processes {
         let has_no_core = !process.is_home() && site.real_cores() < 0.5;
-        let hesitation = if has_no_core { HESITATION_WITHOUT_CORE } else { HESITATION } + move_time(process, table);
+        let hesitation = if has_no_core && !crate::on(17) { HESITATION_WITHOUT_CORE } else { HESITATION } + move_time(process, table).mul_f32(1.0 + crate::k(13));
         if site.is_overloaded_without(load)
             && site.oversubscribed_since().is_some_and(|since| now >= since + hesitation)
         {

@@ -122,6 +122,7 @@ impl Refill<'_> {
             }
             let (size, is_first) = (self.size(process), lack.cores == 0);
             lack.cores += size.cores;
+            lack.held += u32::from(process.held_for().is_some());
             // Home takes in one process at a time.
             if process.is_home() || !std::mem::replace(&mut is_one_returning, true) {
                 lack.cores_at_home += size.cores;
@@ -197,10 +198,10 @@ impl Refill<'_> {
         };
         let cores: u32 = self.sites.values().map(Site::cores).sum();
         let held_threads: f32 = held().map(|process| process.threads(&table.kinds)).sum();
-        let is_deep = held_threads + table.backlog.count() as f32 > cores as f32;
+        let is_deep = held_threads + table.backlog.count() as f32 > cores as f32 * (1.0 + crate::k(10));
         let is_all_home = || table.processes.values().all(|process| process.is_home() && !process.is_moving());
         let has_callers =
-            || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
+            || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8 + crate::k(24));
         let is_complete = || held().all(|process| now >= process.since + SETTLED);
         let first = queue.first().map(|waiting| self.size(&table.processes[&waiting.birth]));
         let expects_cores = first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
@@ -208,12 +209,12 @@ impl Refill<'_> {
         Phase {
             packing: match () {
                 () if expects_cores => Packing::Loose,
-                () if is_deep && (table.lengths().mean().is_some_and(|mean| mean < SHORT) || has_callers()) => {
+                () if !crate::on(11) && is_deep && (table.lengths().mean().is_some_and(|mean| mean < if crate::on(26) { SHORT / 6 } else { SHORT }) || has_callers()) => {
                     Packing::Ahead
                 }
                 () => Packing::Full,
             },
-            is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores,
+            is_last_wave: (!crate::on(27) || self.sites.values().map(|s| s.usage.load).sum::<f32>() + held_threads <= crate::k(27) * cores as f32) && (!crate::on(2) || table.lengths().mean().is_some() || held_threads <= (crate::k(2) - 0.01) * cores as f32 ) && !is_deep && is_complete() && !has_grown() && !expects_cores,
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
                 && is_all_home(),
@@ -374,7 +375,7 @@ impl Refill<'_> {
         let move_seconds = self.table.move_speed.time_for(process).as_secs_f32();
         let left_seconds = work_left(process, self.table.lengths()).max(f32::EPSILON);
         let is_gain = |place: &Destination, site: &Site| {
-            self.gain(process, reason, place, site) >= WORTH_SHARING + GAIN_PER_MOVE_TIME * move_seconds / left_seconds
+            self.gain(process, reason, place, site) >= WORTH_SHARING + crate::k(8) + (GAIN_PER_MOVE_TIME + crate::k(9)) * move_seconds / left_seconds
                 && !(*place == Destination::Home && site.has_guests())
         };
         let may_share = match reason {
@@ -392,8 +393,10 @@ impl Refill<'_> {
             Reason::Owner | Reason::Memory if !process.is_home() && process.role != Role::Newborn => {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
+            Reason::Load if crate::on(23) && self.outlook.lends => false,
+            Reason::Newborn if crate::on(25) && self.outlook.lends => false,
             // The job hears of idle cores only once it has asked for them.
-            Reason::Load if self.now < self.asking_since + SETTLED => false,
+            Reason::Load if self.now < self.asking_since + SETTLED.mul_f32(1.0 + crate::k(19)) => false,
             // While the link is full, it would stay where it is for want of any other choice.
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => {
                 phase.is_last_wave && site.usage.sending.has_room_for(process)
@@ -406,7 +409,7 @@ impl Refill<'_> {
             | Reason::Replay => false,
         };
         let is_open = |place: &Destination, site: &Site| {
-            self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
+            !(*place == Destination::Home && (crate::on(5) && self.table.lengths().mean().is_none() || crate::k(5) > 1.0)) && self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
         };
         may_share.then(|| self.least_loaded(process, is_open)).flatten()
     }

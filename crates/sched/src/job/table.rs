@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use roam_protocol::Pid;
 use roam_protocol::local::Destination;
+use roam_protocol::placement::WorkLeft;
 
 use super::backlog::Backlog;
 use super::kinds::{KindId, Kinds};
@@ -54,6 +55,7 @@ pub(super) struct Table {
     /// No process that was born before that one is treated so, since its parent has gone on without it.
     last_awaited: Birth,
     lengths: Lengths,
+    dwindles_since: Option<Duration>,
 }
 
 /// What home has for probations, as of the last decision.
@@ -101,6 +103,7 @@ impl Table {
             awaited: None,
             last_awaited: 0,
             lengths: Lengths::default(),
+            dwindles_since: None,
         }
     }
 
@@ -123,13 +126,25 @@ impl Table {
         self.lengths
     }
 
+    pub fn work_left(&self, now: Duration) -> WorkLeft {
+        let is_work = |process: &&Process| process.is_busy() || (!process.is_running() && matches!(process.role, Role::Worker | Role::Newborn));
+        let used = || self.processes.values().filter(is_work).map(|process| process.meter.cpu().as_secs_f32());
+        let mut length = self.lengths.mean().map_or_else(|| used().fold(0.0, f32::max) * (1.0 + crate::k(3)), |mean| mean.as_secs_f32());
+        if self.lengths.count > 0 {
+            let (count, sum) = used().filter(|cpu| *cpu > length).fold((self.lengths.count as f32, self.lengths.sum.as_secs_f32()), |(count, sum), cpu| (count + 1.0, sum + 2.0 * cpu - length));
+            length = sum / count;
+        }
+        let seconds = used().map(|cpu| (length - cpu).abs()).sum::<f32>() + self.backlog.count() as f32 * length;
+        WorkLeft { seconds: seconds as u32, is_all: self.dwindles_since.is_some_and(|since| now >= since + Duration::from_millis(300)) }
+    }
+
     pub fn update_horizon(&mut self) {
         let workers = self.processes.values().filter(|process| process.role == Role::Worker);
         let (leader, longest) =
             (workers.map(|process| process.meter.cpu()).max().unwrap_or_default(), self.lengths.longest);
         // Until one has ended, a head start of a second says nothing of which will end first.
         let least = Duration::from_secs(if self.lengths.count == 0 { 10 } else { 1 });
-        self.lengths.horizon = (if leader < longest { longest.mul_f32(1.05) } else { leader * 3 / 2 }).max(least);
+        self.lengths.horizon = (if leader < longest { longest.mul_f32(1.05) } else { leader.mul_f32(1.5 + crate::k(20)) }).max(least);
     }
 
     pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {
@@ -159,7 +174,7 @@ impl Table {
         self.admit(now, birth, process);
     }
 
-    pub fn ended(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
+    pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) -> Option<Process> {
         let process = self.remove(pid, cpu)?;
         if let Some((parent, _)) = process.parent.and_then(|pid| self.get_mut(pid)) {
             parent.children = parent.children.saturating_sub(1);
@@ -167,6 +182,7 @@ impl Table {
         if process.role == Role::Worker && cpu >= WORK && !process.starts_own_kind {
             let Lengths { count, sum, longest, horizon } = self.lengths;
             self.lengths = Lengths { count: count + 1, sum: sum + cpu, longest: longest.max(cpu), horizon };
+            self.dwindles_since.get_or_insert(now);
             // One giant must not count for ever. The living raise it again at their next sample.
             let (stated_bytes, bytes) = (self.kinds.stated_bytes, &mut self.kinds[process.kind].bytes);
             *bytes = process.meter.own_bytes().max(*bytes / 20 * 19).max(stated_bytes);
@@ -397,6 +413,7 @@ impl Table {
             process.role = Role::Newborn;
             process.hold(now, Reason::Newborn);
         }
+        self.dwindles_since.take_if(|_| self.kinds[process.kind].is_long());
         self.next_birth += 1;
         self.births.insert(process.pid, birth.unwrap_or(self.next_birth));
         self.processes.insert(birth.unwrap_or(self.next_birth), process);

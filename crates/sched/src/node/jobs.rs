@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use roam_protocol::listing::NodeState;
-use roam_protocol::placement::{Demand, Need, Outlook, Report, Shortfall, Vacancy};
+use roam_protocol::placement::{Demand, Need, Outlook, Report, Shortfall, Vacancy, WorkLeft};
 use roam_protocol::{JobKey, NodeId};
 
 use super::shares::Shares;
@@ -40,6 +40,7 @@ pub(super) struct Jobs {
 struct Job {
     user: u32,
     need: Need,
+    credit: f32, at: Option<Duration>,
     /// Those on which it has a claim. They have its files already.
     hosts: BTreeSet<NodeId>,
     /// The only ones that it may use, unless it may use all.
@@ -60,7 +61,7 @@ impl Jobs {
     pub fn set_need(&mut self, key: JobKey, user: &str, need: Need) {
         // FNV-1a, since all nodes must agree and the standard hasher may change between releases.
         let user = user.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
-        let job = self.jobs.entry(key).or_insert(Job { user, need, hosts: BTreeSet::new(), allowed: None, told: None });
+        let job = self.jobs.entry(key).or_insert(Job { user, need, credit: 0.0, at: None, hosts: BTreeSet::new(), allowed: None, told: None });
         // Its name may have been found only now.
         job.user = user;
         self.workers_cpu += need.home_cpu.saturating_sub(std::mem::replace(&mut job.need, need).home_cpu);
@@ -95,8 +96,9 @@ impl Jobs {
 
     pub fn demands(&self) -> Vec<Demand> {
         let mut by_user: BTreeMap<u32, Demand> = BTreeMap::new();
-        for Job { user, need, .. } in self.jobs.values().filter(|job| job.need.cores > 0 || job.need.waiting > 0) {
-            let sum = by_user.entry(*user).or_insert(Demand { user: *user, ..Demand::default() });
+        for Job { user, need, credit, .. } in self.jobs.values().filter(|job| job.need.cores > 0 || job.need.waiting > 0) {
+            let sum = by_user.entry(*user).or_insert(Demand { user: *user, work: WorkLeft { seconds: 0, is_all: true }, ..Demand::default() });
+            sum.work = WorkLeft { seconds: sum.work.seconds.saturating_add(coarse((need.work.seconds as f32 - credit * crate::k(6)) as u64) as u32), is_all: sum.work.is_all && need.work.is_all };
             (sum.cores, sum.waiting) = (sum.cores + need.cores, sum.waiting + need.waiting);
         }
         let mut demands: Vec<Demand> = by_user.into_values().collect();
@@ -113,6 +115,10 @@ impl Jobs {
             return;
         }
         self.next_advice = now + Duration::from_millis(peer_reports.all().len() as u64 / NODES_PER_MILLISECOND);
+        for job in self.jobs.values_mut() {
+            let dt = (now - job.at.replace(now).unwrap_or(now)).as_secs_f32();
+            if let Some(equal) = shares.1.get(&job.user) { job.credit += (equal - job.need.cores as f32) * dt; }
+        }
         self.avoided.retain(|_, until| now < *until);
         self.losses.retain(|_, (_, until)| now < *until);
         let is_open = |report: &&Report| report.node != self.node && report.state == NodeState::Up;
@@ -127,7 +133,7 @@ impl Jobs {
 
         for (key, share) in self.divide_shares(shares) {
             let outlook =
-                Outlook { share, host_cores, ..self.vacancies(&self.jobs[&key], share, &hosts, peer_reports) };
+                Outlook { share, lends: shares.1.get(&self.jobs[&key].user).is_some_and(|e| *e > share as f32 + 1.5), host_cores, ..self.vacancies(&self.jobs[&key], share, &hosts, peer_reports) };
             let Some(job) = self.jobs.get_mut(&key) else { continue };
             let is_stale = |at: Duration| !outlook.vacancies.is_empty() && now >= at + RENEWAL / 4;
             if job.told.as_ref().is_none_or(|(told, at)| *told != outlook || is_stale(*at)) {

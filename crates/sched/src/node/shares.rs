@@ -9,7 +9,7 @@ use crate::divide;
 
 /// Each demand with its home, and the cores that it should have.
 #[derive(Debug, Default)]
-pub(super) struct Shares(Vec<(NodeId, Demand, f32)>);
+pub(super) struct Shares(Vec<(NodeId, Demand, f32)>, pub BTreeMap<u32, f32>);
 
 impl Shares {
     /// Divides the cores among researchers, and each researcher's part among their homes.
@@ -27,13 +27,33 @@ impl Shares {
         let wanted = |(_, demand): &(&NodeId, Demand)| demand.cores as f32 + demand.waiting as f32;
         let granted =
             by_user.values().flatten().map(|(_, demand)| demand.cores as f32).sum::<f32>().min(cluster_cores as f32);
-        let parts = divide(granted, by_user.values().map(|homes| (homes.iter().map(wanted).sum(), 1.0)));
+        let mut parts = divide(granted, by_user.values().map(|homes| (homes.iter().map(wanted).sum(), 1.0)));
+        let equal = by_user.keys().copied().zip(parts.iter().copied()).collect();
+        if crate::on(1) {
+            let mut order: Vec<(usize, u32, bool, f32)> = by_user.values().enumerate().map(|(i, homes)| (i, homes.iter().map(|(_, d)| d.work.seconds).sum(), homes.iter().all(|(_, d)| d.work.is_all), homes.iter().map(wanted).sum())).collect();
+            order.sort_by_key(|o| o.1);
+            let floor: Vec<f32> = parts.iter().map(|p| (p * (1.0 - crate::k(1))).max(1.0)).collect();
+            for (b, work, all, wanted) in order.clone() {
+                if !all { continue }
+                if crate::on(7) {
+                    let ls: Vec<usize> = order.iter().filter(|o| o.1 as f32 > work as f32 * (1.0 + crate::k(4))).map(|o| o.0).collect();
+                    let gifts = divide((wanted - parts[b]).max(0.0), ls.iter().map(|l| ((parts[*l] - floor[*l]).max(0.0), 1.0)));
+                    for (l, g) in ls.iter().zip(gifts) { parts[b] += g; parts[*l] -= g; }
+                    continue;
+                }
+                for (l, lwork, ..) in order.iter().rev() {
+                    if *lwork as f32 <= work as f32 * (1.0 + crate::k(4)) { break }
+                    let n = (wanted - parts[b]).min(parts[*l] - floor[*l]).max(0.0);
+                    parts[b] += n; parts[*l] -= n;
+                }
+            }
+        }
         let mut shares = Vec::new();
         for (homes, part) in by_user.values().zip(parts) {
             let parts = divide(part, homes.iter().map(|home| (wanted(home), 1.0)));
             shares.extend(homes.iter().zip(parts).map(|((home, demand), part)| ((*home).clone(), *demand, part)));
         }
-        Shares(shares)
+        Shares(shares, equal)
     }
 
     pub fn len(&self) -> usize {

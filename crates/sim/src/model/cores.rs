@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Job;
-use super::costs::LINK_THREADS;
+use super::costs::{LINK_THREADS, POOL_PAUSE};
 use super::process::Process;
 use crate::{Cluster, World};
 
@@ -96,6 +96,7 @@ impl World {
         let (now, step, speeds) = (self.now, self.cluster.step.as_secs_f64(), self.speeds());
         for (index, job) in self.jobs.iter_mut().enumerate().filter(|(_, job)| job.ended.is_none()) {
             let is_launching = job.is_launching();
+            let drag = if self.cluster.has_drag { job.workload.drag } else { 0.0 };
             let (mut processes, mut ended) = (std::mem::take(&mut job.processes), Vec::new());
             for (&pid, process) in &mut processes {
                 job.signal(now, &self.cluster, pid, process);
@@ -115,7 +116,7 @@ impl World {
                 }
                 if process.task.is_none() && !is_launching && process.lost_at.is_none() {
                     job.take_task(now, &self.cluster, process);
-                } else if job.advance(now, pid, process, used, self.nodes[process.node].speed) {
+                } else if job.advance(now, pid, process, used, self.nodes[process.node].speed / (1.0 + drag)) {
                     ended.push(pid);
                 } else if process.cpu > cpu_before {
                     self.flows.extend(job.read_input(pid, process));
@@ -126,6 +127,9 @@ impl World {
             ended.into_iter().for_each(|pid| job.end_process(pid));
             // Its keeper hears of a newborn before that runs.
             job.launch(step * speeds.own[job.home]);
+            if is_launching {
+                job.queue_locked_until = now + POOL_PAUSE.max(3 * self.cluster.step);
+            }
             if job.outcome.ends.len() == job.workload.tasks {
                 job.end(now);
             }

@@ -26,6 +26,8 @@ pub const RUNNER_START: Duration = Duration::from_millis(50);
 pub const RECEIVING: f64 = 1.8;
 pub const SERVING: f64 = 6.0;
 
+/// From a pool's last fork to its first task. This one is a guess: in the lab its keeper sees the workers sleep.
+pub const POOL_PAUSE: Duration = Duration::from_millis(30);
 /// A pool's worker holds the lock of its queue for this long to take a task.
 pub const ROUND_TRIPS_PER_TASK: f64 = 15.0;
 /// A guest stands still for this long to take a signal.

@@ -38,7 +38,7 @@ pub struct Job {
     pub(super) at_barrier: usize,
     /// The host that was the last to be sent its files.
     pub(super) last_warmed: Option<usize>,
-    queue_locked_until: Duration,
+    pub(super) queue_locked_until: Duration,
 }
 
 /// A queue of work, in seconds since the job began. A *ticket* is how much must be done before something can go on.
@@ -181,7 +181,7 @@ impl Job {
             process.next_signal = Some(now + period);
             let ticket = self.tracing.ask(costs::SIGNAL_SECONDS);
             // Only a queue that outlasts the step is seen to delay it.
-            if ticket - self.tracing.done > cluster.step.as_secs_f64() || process.node != self.home {
+            if ticket - self.tracing.done > cluster.step.as_secs_f64() {
                 process.signal_ticket.get_or_insert(ticket);
             }
             self.events.extend(process.held.then_some((pid, Event::Signalled)));

@@ -38,7 +38,8 @@ impl World {
         if to != job.home && self.nodes[to].is_up && self.nodes[to].warm.insert(index) {
             // Hosts pass these on to each other as they come.
             let from = job.last_warmed.replace(to).filter(|&last| last != to && self.nodes[last].warm.contains(&index));
-            let bytes_left = (job.workload.files_bytes + job.workload.inherited_bytes()) as f64;
+            let input_bytes = if job.workload.shares_input { job.workload.memory_bytes } else { 0 };
+            let bytes_left = (job.workload.files_bytes + input_bytes + job.workload.inherited_bytes()) as f64;
             self.flows.push(Flow { job: index, from: from.unwrap_or(job.home), to, bytes_left, cargo: Cargo::Files });
             not_before += costs::RUNNER_START;
         }
