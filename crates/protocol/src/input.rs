@@ -47,6 +47,8 @@ pub enum Question {
     /// For a short lease on the bytes of an open file that gets no ordinary one. Only reads, and seeks that do not
     /// depend on its length, may be answered under it.
     Loan(LoanRequest),
+    /// About the pipe behind this descriptor.
+    Pipe(i32),
     Name(Part),
     /// From which host to get a chunk, and what was wrong with the last one.
     Feeder(FileId, Option<Complaint>),
@@ -77,6 +79,8 @@ pub struct ToInput(pub u64, pub Answer);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Loan(Grant),
+    /// Its inode, and the bytes in it.
+    Pipe(u64, u64),
     Name(FileId),
     Feeder(Peer),
     Piece(ByteBuf),

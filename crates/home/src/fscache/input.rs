@@ -105,6 +105,7 @@ impl Asker {
                 Some(()) => return,
                 None => None,
             },
+            Question::Pipe(descriptor) => pid.and_then(|pid| private_pipe(pid, descriptor)),
             Question::Name(part) => self.name(part).await.map(Answer::Name),
             Question::Piece { part, offset, .. } => self.piece(part, offset).await.map(|it| Answer::Piece(it.into())),
             Question::Feeder(chunk, complaint) => {
@@ -173,6 +174,14 @@ impl Drop for Asker {
     fn drop(&mut self) {
         self.cache.inputs.swarm.lock().leave(self.seat);
     }
+}
+
+fn private_pipe(pid: Pid, descriptor: i32) -> Option<Answer> {
+    let inode = super::mounts::Inode::from(roam_os::task::Task::of(pid.0).ok()?.descriptor_status(descriptor).ok()?);
+    (inode.kind == rustix::fs::FileType::Fifo).then_some(())?;
+    let end = roam_os::task::borrow_descriptor(pid.0, descriptor).ok()?;
+    roam_os::writers::inspect::is_pipe_of_two(std::os::fd::AsFd::as_fd(&end)).then_some(())?;
+    Some(Answer::Pipe(inode.number, rustix::io::ioctl_fionread(&end).ok()?))
 }
 
 fn hash(file: &File, bytes: Range<u64>, audience: Audience) -> io::Result<FileId> {

@@ -83,6 +83,7 @@ struct Body {
     descriptors: Descriptors,
     deferring: Deferring,
     rehearsing: Rehearsing,
+    pipes: std::collections::HashMap<u64, calls::pipes::End>,
     in_process: InProcess,
     phase: Phase,
     log: Log,
@@ -146,6 +147,7 @@ impl Body {
             descriptors: Descriptors::default(),
             deferring: Deferring::default(),
             rehearsing: Rehearsing::default(),
+            pipes: Default::default(),
             in_process: InProcess::default(),
             phase: Phase::Arriving,
             departure: None,
@@ -253,6 +255,9 @@ impl Body {
     }
 
     async fn obey(&mut self, order: Order, child: Option<BodyHandle>) -> anyhow::Result<()> {
+        if matches!(order, Order::Reply { .. }) {
+            self.note_reply_for_pipes();
+        }
         if !matches!(order, Order::Deferral(_) | Order::Ping(_)) {
             self.give_up_legs();
         }

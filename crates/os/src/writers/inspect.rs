@@ -17,6 +17,12 @@ type Program = LazyLock<io::Result<OwnedFd>>;
 const INODE: Field = ("file", "f_inode");
 const PRIVATE: Field = ("file", "private_data");
 
+/// Whether the pipe has been opened no more than once at each end.
+pub fn is_pipe_of_two(file: BorrowedFd) -> bool {
+    static FILES: Program = LazyLock::new(|| load(&[PRIVATE, ("pipe_inode_info", "files")], Last::Number));
+    run(&FILES, file).is_ok_and(|count| count == 2)
+}
+
 /// Whether anybody has locked it since it was last read in from its server.
 pub fn has_had_locks(file: BorrowedFd) -> io::Result<bool> {
     static LOCKS: Program = LazyLock::new(|| load(&[INODE, ("inode", "i_flctx")], Last::Pointer));

@@ -11,6 +11,7 @@ pub(super) mod futex;
 mod large;
 mod limits;
 mod mappings;
+pub(super) mod pipes;
 mod populating;
 pub(super) mod reads;
 pub(super) mod rehearsals;
@@ -146,6 +147,15 @@ impl Body {
         }
         if self.looks_past_open(&notice) {
             return self.await_deputy(tid, notice);
+        }
+        match self.try_pipe(tid, &notice)? {
+            Verdict::Answer(result) => {
+                self.thread(tid)?.state = State::Notified(id);
+                return self.answer_here(tid, result).await;
+            }
+            Verdict::Stall => return self.stall(tid, notice, false),
+            _ if !matches!(table::route(nr, &args), Route::Deputy(_)) => self.thread(tid)?.state = State::Notified(id),
+            _ => {}
         }
         let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();
         let duty = match table::route(nr, &args) {
