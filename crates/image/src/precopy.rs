@@ -79,10 +79,23 @@ impl Precopy {
     pub fn revise(&self, image: &mut Image, pages: &mut Memory) -> io::Result<()> {
         let mut kept = Ranges::new();
         let mut unchanged = Ranges::new();
-        for common in image.mappings.iter().flat_map(|new| common_parts(&self.mappings, new)) {
-            let found = writes::unchanged(&self.pagemap, common.clone())?;
-            kept.extend((!found.is_empty()).then_some(common));
-            unchanged.extend(found);
+        let could_join = |one: &Mapping, next: &Mapping| {
+            (one.range.end, one.protection, &one.traits) == (next.range.start, next.protection, &next.traits)
+                && [one.backing, next.backing] == [Backing::Anonymous; 2]
+        };
+        for neighbours in image.mappings.chunk_by(could_join) {
+            let mut parts = Vec::new();
+            for common in neighbours.iter().flat_map(|new| common_parts(&self.mappings, new)) {
+                let found = writes::unchanged(&self.pagemap, common.clone())?;
+                parts.extend((!found.is_empty()).then_some((common, found)));
+            }
+            // Linux never joins mappings that got their pages while they lay apart, and an `mremap` across the seam would fail.
+            let runs = parts.chunk_by(|(one, _), (next, _)| one.end == next.start);
+            let best = runs.max_by_key(|run| run.iter().map(|(_, found)| ranges::bytes(found)).sum::<u64>());
+            for (common, found) in best.unwrap_or_default() {
+                kept.push(common.clone());
+                unchanged.extend_from_slice(found);
+            }
         }
         // The keeper writes to a deputy's arguments, pre-copy or not.
         let unchanged = ranges::subtract(&unchanged, &[process::argument_pages(&image.state)]);
