@@ -16,8 +16,7 @@ use crate::script::Script;
 
 /// For a parked process.
 pub fn of(thread: &Tracee) -> io::Result<Ranges> {
-    let task = thread.task()?;
-    maps::guard_regions(thread.live_tid()?, &task.pagemap()?, &task.memory()?)
+    thread.guard_regions()
 }
 
 /// Whether the image's could be made again anywhere. A deputy keeps its files and arguments mapped, and so would keep

@@ -55,7 +55,7 @@ pub fn describe(region: &Region, backing: Backing) -> Mapping {
 /// The pages that mapping the image afresh would not bring back.
 pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Result<Memory> {
     let task = thread.task()?;
-    let (pagemap, mut ranges) = (task.pagemap()?, Vec::new());
+    let (pagemap, mut ranges) = (thread.pagemap()?, Vec::new());
     for region in regions.iter().filter(|region| region.has_own_pages && !region.shared) {
         ranges.extend(maps::own_pages(&pagemap, region.range.clone(), region.inode == 0)?);
     }

@@ -121,8 +121,8 @@ pub(crate) enum Privilege {
     GiveAway,
     /// Naming a tracee as the sender of bytes on a Unix socket.
     NameSender,
-    /// Raising a tracee's hard limit.
-    RaiseLimit,
+    /// Raising a tracee's hard limit, and asking for the limits that /proc shows to everybody.
+    Limits,
     /// Opening for reading a file that the keeper has open for reading already.
     ReopenInput,
 }
@@ -140,11 +140,13 @@ impl Privilege {
             Self::Schedule => CapabilitySet::SYS_NICE,
             Self::GiveAway => CapabilitySet::CHOWN,
             Self::NameSender => CapabilitySet::SYS_ADMIN | CapabilitySet::SETUID | CapabilitySet::SETGID,
-            Self::RaiseLimit => CapabilitySet::SYS_RESOURCE,
+            Self::Limits => CapabilitySet::SYS_RESOURCE,
             Self::ReopenInput => CapabilitySet::DAC_READ_SEARCH,
         };
         let before = USER.get().and_then(|_| thread::capabilities(None).ok());
-        let Some(before) = before.filter(|before| !before.effective.contains(needed)) else { return work() };
+        let Some(before) = before.filter(|before| !before.effective.contains(needed & before.permitted)) else {
+            return work();
+        };
         // If it cannot be had, the kernel refuses the work.
         let effective = before.effective | needed & before.permitted;
         let _ = thread::set_capabilities(None, CapabilitySets { effective, ..before });

@@ -3,10 +3,12 @@
 //! A traced zombie belongs to its tracer, and its parent cannot reap it although a pidfd says that it has ended. So a first
 //! thread is *let go* at its exit stop, after which it makes no call. Its process is then watched through a pidfd.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
@@ -21,18 +23,27 @@ pub struct Exits {
     watched: HashMap<i32, (Arc<OwnedFd>, Status)>,
 }
 
+/// Is readable while a process that the calling thread has asked to watch has ended. Waking any other would cost a second wake-up.
+pub fn own_bell() -> io::Result<Rc<OwnedFd>> {
+    thread_local!(static BELL: OnceCell<Rc<OwnedFd>> = const { OnceCell::new() });
+    BELL.with(|own| match own.get() {
+        Some(bell) => Ok(bell.clone()),
+        None => Ok(epoll::create(epoll::CreateFlags::CLOEXEC).map(|bell| own.get_or_init(|| bell.into()).clone())?),
+    })
+}
+
 impl Exits {
-    /// Also returns a descriptor that is readable while there is an end to take.
-    pub fn new() -> io::Result<(Self, OwnedFd)> {
-        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        Ok((Self { epoll: epoll.try_clone()?, watched: HashMap::new() }, epoll))
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?, watched: HashMap::new() })
     }
 
     /// Fails for a thread that is not the first of its process.
     pub fn watch(&mut self, pid: i32, end: Status) -> io::Result<Arc<OwnedFd>> {
         let id = rustix::process::Pid::from_raw(pid).ok_or_else(crate::tracee::gone)?;
         let pidfd = Arc::new(rustix::process::pidfd_open(id, rustix::process::PidfdFlags::empty())?);
-        epoll::add(&self.epoll, &pidfd, epoll::EventData::new_u64(pid as u64), epoll::EventFlags::IN)?;
+        for epoll in [&self.epoll, &*own_bell()?] {
+            epoll::add(epoll, &pidfd, epoll::EventData::new_u64(pid as u64), epoll::EventFlags::IN)?;
+        }
         self.watched.insert(pid, (pidfd.clone(), end));
         Ok(pidfd)
     }

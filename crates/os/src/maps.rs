@@ -34,7 +34,7 @@ pub struct Region {
 
 impl Region {
     pub fn has_flag(&self, flag: &str) -> bool {
-        self.flags.split(' ').any(|own| own == flag)
+        self.flags.as_bytes().split(|byte| *byte == b' ').any(|own| own == flag.as_bytes())
     }
 }
 
@@ -61,11 +61,11 @@ fn parse(text: &str) -> Vec<Region> {
     for line in text.lines() {
         if !line.starts_with(|first: char| first.is_ascii_uppercase()) {
             regions.extend(parse_heading(line));
-        } else if let (Some(region), Some((key, value))) = (regions.last_mut(), line.split_once(':')) {
-            match key {
-                "VmFlags" => region.flags = value.trim().to_owned(),
-                "Anonymous" | "Swap" => region.has_own_pages |= value.trim() != "0 kB",
-                _ => {}
+        } else if let Some(region) = regions.last_mut() {
+            if let Some(flags) = line.strip_prefix("VmFlags:") {
+                region.flags = flags.trim().to_owned();
+            } else if let Some(size) = line.strip_prefix("Anonymous:").or_else(|| line.strip_prefix("Swap:")) {
+                region.has_own_pages |= !size.ends_with(" 0 kB");
             }
         }
     }

@@ -8,6 +8,7 @@ mod kept;
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -25,6 +26,10 @@ use crate::tracee::{Tracee, gone};
 const READABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
 
 type Transfer = unsafe extern "C" fn(i32, *const libc::iovec, u64, *const libc::iovec, u64, u64) -> isize;
+
+pub(crate) fn pages_of(address: u64, len: u64) -> Range<u64> {
+    address / PAGE * PAGE..address.saturating_add(len + PAGE - 1) / PAGE * PAGE
+}
 
 impl Tracee {
     /// Returns how many bytes were read before the first fault.
@@ -143,17 +148,29 @@ impl Tracee {
 
     /// Makes sure that reading these few bytes will not wait for a file server. If it has to, only the caller waits.
     pub async fn fault_in(&self, address: u64, len: u64) {
-        let (tid, range) = (self.tid(), address / PAGE * PAGE..address.saturating_add(len + PAGE - 1) / PAGE * PAGE);
+        let range = pages_of(address, len);
         let is_of_file = |index: Index| index.overlapping(range.clone()).any(|region| region.inode != 0);
-        let is_present =
-            |pagemap: Arc<File>| Ok(maps::frames(&pagemap, &range)?.iter().all(|frame| frame.is_present()));
         if !ZONE.contains(&address)
-            && !self.open_memory().pagemap.or_open(|| procfs::open(tid, "pagemap")).and_then(is_present).unwrap_or(true)
+            && !self.are_present(&range).unwrap_or(true)
             && self.regions().is_ok_and(is_of_file)
             && let Ok(task) = self.task()
         {
             let _ = tokio::task::spawn_blocking(move || task.fault_in(range)).await;
         }
+    }
+
+    pub(crate) fn are_present(&self, pages: &Range<u64>) -> io::Result<bool> {
+        Ok(maps::frames(&*self.pagemap()?, pages)?.iter().all(|frame| frame.is_present()))
+    }
+
+    /// For a parked process.
+    pub fn guard_regions(&self) -> io::Result<Vec<Range<u64>>> {
+        maps::guard_regions(self.live_tid()?, &*self.pagemap()?, &*self.open_memory().mem.or_open(|| self.memory())?)
+    }
+
+    /// Without the numbers of frames.
+    pub fn pagemap(&self) -> io::Result<Arc<File>> {
+        self.open_memory().pagemap.or_open(|| procfs::open(self.tid(), "pagemap"))
     }
 
     /// How many of these bytes come before the first mapping with none of the `PROT_*` bits in `access`. Roam's own are open.

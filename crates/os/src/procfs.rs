@@ -5,6 +5,7 @@ use std::io::{self, Read};
 
 use rustix::fs::OFlags;
 
+use crate::credentials::Privilege;
 use crate::task::Task;
 
 /// Clock ticks in /proc and in `times` are a hundredth of a second on every x86-64 kernel.
@@ -31,8 +32,7 @@ impl Stat {
 
     /// Whoever may not trace a process is shown zeros for its addresses.
     pub fn with_addresses(task: &Task) -> io::Result<Self> {
-        let text = task.read_as_itself(&format!("task/{}/stat", task.tid()), LONGEST_BYTES)?;
-        Self::parse(&String::from_utf8_lossy(&text))
+        Self::parse(&to_text(task.read_as_itself("stat", LONGEST_BYTES)?))
     }
 
     fn parse(text: &str) -> io::Result<Self> {
@@ -164,8 +164,18 @@ pub struct Limit {
     pub hard: u64,
 }
 
-/// Asking by `prlimit` would take a capability that root may lack.
 pub fn limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[Limit; N]> {
+    let mut limits = [libc::rlimit { rlim_cur: 0, rlim_max: 0 }; N];
+    // SAFETY: the kernel writes one limit, and reads nothing through a null pointer.
+    let ask = |(resource, limit): (_, &mut _)| unsafe { libc::prlimit(tid, resource, std::ptr::null(), limit) } == 0;
+    if tid > 0 && Privilege::Limits.exercise(|| resources.into_iter().zip(&mut limits).all(ask)) {
+        return Ok(limits.map(|limit| Limit { soft: limit.rlim_cur, hard: limit.rlim_max }));
+    }
+    listed_limits(tid, resources)
+}
+
+/// This takes ten times as long, but no capability, which even root may lack.
+fn listed_limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[Limit; N]> {
     const NAME_WIDTH: usize = 26;
     let text = read(tid, "limits")?;
     Ok(resources.map(|resource| {

@@ -233,7 +233,7 @@ impl Task {
         check_traced(self.tid)?;
         // SAFETY: the kernel reads `limit`, and writes nothing through a null pointer.
         let set = || crate::check(unsafe { libc::prlimit(self.tid, resource, &limit, std::ptr::null_mut()) }.into());
-        Privilege::RaiseLimit.exercise(set).map(drop)
+        Privilege::Limits.exercise(set).map(drop)
     }
 
     pub fn niceness(&self) -> io::Result<i32> {

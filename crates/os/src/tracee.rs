@@ -3,6 +3,7 @@
 //! SIGKILL ignores stops, so any request can fail with `ESRCH`. The death then arrives as a status like any other.
 
 mod mask;
+mod opens;
 
 use std::collections::VecDeque;
 use std::io;
@@ -89,6 +90,7 @@ struct Shared {
     asked_trap: Locked<Option<bool>>,
     shielded: Locked<bool>,
     mask: mask::Mask,
+    pass: Locked<Option<opens::Pass>>,
     memory: OpenMemory,
     before_reaping: Locked<Option<Box<dyn FnOnce() + Send + Sync>>>,
 }
@@ -119,6 +121,7 @@ impl Tracee {
         let mut statuses = self.0.statuses.borrow_mut();
         self.0.dumping_core.set(false);
         self.0.shielded.set(false);
+        self.0.pass.set(None);
         self.0.stopped.set(true);
         self.0.is_at_call.set(status == Status::Syscall);
         self.0.asked_trap.update(|asked| asked.filter(|_| status == Status::Trap));
@@ -195,6 +198,10 @@ impl Tracee {
     /// Has `hook` called once its process can run no more, but before its parent is told.
     pub fn before_reaping(&self, hook: impl FnOnce() + Send + Sync + 'static) {
         self.0.before_reaping.set(Some(Box::new(hook)));
+    }
+
+    pub(crate) fn has_reaping_hook(&self) -> bool {
+        self.0.before_reaping.borrow().is_some()
     }
 
     pub(crate) fn prepare_reaping(&self) {
@@ -559,6 +566,9 @@ impl Tracee {
         );
         if is_resuming {
             self.check_no_exit()?;
+        }
+        if request != libc::PTRACE_CONT {
+            self.0.pass.set(None);
         }
         // SAFETY: every caller in this file names a request whose data is a number.
         unsafe { self.request(request, 0, number as usize) }?;

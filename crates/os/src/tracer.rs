@@ -11,7 +11,7 @@ use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::OnceLock;
-use std::thread::{self, ThreadId};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::ReentrantMutex;
@@ -23,7 +23,7 @@ pub use self::handover::{Handover, SYSCALL};
 use self::queue::Queue;
 use crate::brake::Brake;
 use crate::clock;
-use crate::exits::Exits;
+use crate::exits::{self, Exits};
 use crate::locked::Locked;
 use crate::procfs::Fields;
 use crate::tracee::{Status, Tracee, Wakeup};
@@ -59,9 +59,6 @@ pub struct Tracer {
     tracees: Locked<HashMap<i32, Tracee>>,
     sigchld: AsyncFd<OwnedFd>,
     exits: Locked<Exits>,
-    has_ended: AsyncFd<OwnedFd>,
-    /// The one that waits for that.
-    first_thread: ThreadId,
     /// Held from the moment at which the kernel tells one thread of a death until the others can know.
     deaths: ReentrantMutex<()>,
     /// Those that have left their exit stops and are still traced.
@@ -86,15 +83,12 @@ impl Tracer {
             let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
             OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
         };
-        let ((tracees, stays_traced, deaths, lingering, mourner), (exits, has_ended)) =
-            (Default::default(), Exits::new()?);
-        let (sigchld, has_ended) = (crate::watch(signals)?, crate::watch(has_ended)?);
+        let ((tracees, stays_traced, deaths, lingering, mourner), exits) = (Default::default(), Exits::new()?);
+        let sigchld = crate::watch(signals)?;
         Ok(Self {
             tracees,
             sigchld,
             exits: exits.into(),
-            has_ended,
-            first_thread: thread::current().id(),
             deaths,
             lingering,
             mourner,
@@ -126,7 +120,10 @@ impl Tracer {
         let (tid, status) = (tracee.tid(), tracee.exit_status()?);
         let watched = self.exits.borrow_mut().watch(tid, decode(status, process_cpu_ns(tid))).ok();
         let pidfd = watched.filter(|_| self.stays_traced.get().is_some_and(|stays| !stays(tracee)));
-        if pidfd.is_some() && Fields::of(tid, "status").is_ok_and(|status| status.number("Threads", 10) == 1) {
+        if pidfd.is_some()
+            && tracee.has_reaping_hook()
+            && Fields::of(tid, "status").is_ok_and(|status| status.number("Threads", 10) == 1)
+        {
             tracee.prepare_reaping();
         }
         let _deaths = self.deaths.lock();
@@ -215,7 +212,7 @@ impl Tracer {
     /// Collects every death, and every stop of the calling thread's tracees.
     pub fn collect_all(&self) {
         match own_queue() {
-            Some(queue) => while self.collect_next(&queue) {},
+            Some(queue) => std::iter::from_fn(|| queue.pop()).for_each(|tid| self.collect(tid)),
             None => while self.collect_one(None) {},
         }
         let _deaths = self.deaths.lock();
@@ -260,14 +257,15 @@ impl Tracer {
         tokio::select! {
             biased;
             outcome = collect => outcome,
-            outcome = self.follow_exits(), if self.first_thread == thread::current().id() => outcome,
+            outcome = self.follow_exits() => outcome,
             never = self.brake.resume_released() => match never {},
         }
     }
 
     async fn follow_exits(&self) -> io::Result<()> {
+        let bell = crate::watch(exits::own_bell()?.try_clone()?)?;
         loop {
-            self.has_ended.readable().await?.clear_ready();
+            bell.readable().await?.clear_ready();
             self.collect_exits();
         }
     }
@@ -280,17 +278,14 @@ impl Tracer {
                 _ = sweeps.tick() => true,
             };
             before_collecting().await;
-            while (0..BATCH).all(|_| self.collect_next(queue)) {
+            while (0..BATCH).all(|_| queue.pop().inspect(|tid| _ = self.pass_or_collect(Some(*tid))).is_some()) {
                 tokio::task::yield_now().await;
             }
             if sweeps_now {
                 while self.collect_one(None) {}
             }
+            let_tasks_run().await;
         }
-    }
-
-    fn collect_next(&self, queue: &Queue) -> bool {
-        queue.pop().inspect(|tid| self.collect(*tid)).is_some()
     }
 
     async fn follow_signals(&self, before_collecting: impl AsyncFn()) -> io::Result<()> {
@@ -306,7 +301,7 @@ impl Tracer {
             is_sweep_owed = count > FEW_TRACEES && sender.is_some() && Instant::now() < next_sweep;
             if is_sweep_owed {
                 for tid in sender.into_iter().chain(LIVELY.get()).filter(|tid| *tid > 0) {
-                    self.collect_one(Some(tid));
+                    self.pass_or_collect(Some(tid));
                 }
             } else {
                 self.sweep(count).await;
@@ -319,7 +314,7 @@ impl Tracer {
     /// ones never come up. So once there have been as many statuses as tracees, the rest is collected in one go.
     async fn sweep(&self, tracees: usize) {
         for _ in 0..=tracees / BATCH {
-            if !(0..BATCH).all(|_| self.collect_one(None)) {
+            if !(0..BATCH).all(|_| self.pass_or_collect(None)) {
                 return;
             }
             tokio::task::yield_now().await;
@@ -342,6 +337,15 @@ impl Tracer {
         lively[..=at].rotate_right(1);
         lively[0] = tid;
         LIVELY.set(lively);
+    }
+
+    /// One that has passed can stop again at once, so this must not be repeated until nobody has anything to report.
+    fn pass_or_collect(&self, of: Option<i32>) -> bool {
+        const SECCOMP: i32 = libc::SIGTRAP | libc::PTRACE_EVENT_SECCOMP << 8;
+        match peek(of) {
+            Some((tid, Some(SECCOMP))) if self.known(tid).is_some_and(|tracee| tracee.try_passing()) => true,
+            report => self.take_report(report),
+        }
     }
 
     fn collect_one(&self, of: Option<i32>) -> bool {
@@ -433,6 +437,19 @@ impl Tracer {
     fn known(&self, tid: i32) -> Option<Tracee> {
         self.tracees.borrow().get(&tid).cloned()
     }
+}
+
+/// Unlike the runtime's own way to yield, this makes no system call.
+async fn let_tasks_run() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 fn is_gone(tracee: &Tracee) -> bool {

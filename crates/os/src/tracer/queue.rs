@@ -3,6 +3,7 @@
 //! SIGCHLD does not queue, and a wait for anybody walks all tracees. But Linux passes a tracepoint for each SIGCHLD, even one
 //! that it then drops. A BPF program there puts the sender's ID into a ring (journal/tracing-threads.md).
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -24,6 +25,8 @@ const SENDER_OFFSET: i32 = 16;
 
 pub struct Queue {
     /// How many bytes have been taken.
+    taken: Cell<u64>,
+    /// The same, but one record behind while the thread is awake. Only a record that lands just here costs an interrupt to wake it.
     consumed: SharedWords,
     /// How many have been put in, and from the next page on the ring.
     produced: SharedWords,
@@ -36,6 +39,7 @@ impl Queue {
         let ring = File::from(new_ring(RING_BYTES as u32)?);
         let program = load(RAW_TRACEPOINT, &program(own_task()?, &ring))?;
         Ok(Self {
+            taken: Cell::new(0),
             consumed: SharedWords::map(&ring, PAGE as usize)?,
             produced: SharedWords::map_part(&ring, PAGE, (PAGE + RING_BYTES) as usize, ProtFlags::READ)?,
             ring: crate::watch(ring.into())?,
@@ -43,20 +47,29 @@ impl Queue {
         })
     }
 
-    /// To be called once `pop` has found nothing.
     pub async fn filled(&self) -> io::Result<()> {
-        self.ring.readable().await.map(|mut ready| ready.clear_ready())
+        if self.first().is_none() {
+            self.consumed.word(0).store(self.taken.get(), SeqCst);
+        }
+        if self.first().is_none() {
+            self.ring.readable().await?.clear_ready();
+        }
+        Ok(())
     }
 
     pub fn pop(&self) -> Option<i32> {
-        let consumed = self.consumed.word(0).load(SeqCst);
+        let (tid, before) = (self.first()?, self.taken.replace(self.taken.get() + RECORD_BYTES));
+        self.consumed.word(0).store(before, SeqCst);
+        Some(tid)
+    }
+
+    fn first(&self) -> Option<i32> {
+        let consumed = self.taken.get();
         let word = |offset| self.produced.word(PAGE + consumed % RING_BYTES + offset).load(SeqCst);
         if consumed == self.produced.word(0).load(SeqCst) || word(0) & IS_BEING_WRITTEN != 0 {
             return None;
         }
-        let tid = word(8) as i32;
-        self.consumed.word(0).store(consumed + RECORD_BYTES, SeqCst);
-        Some(tid)
+        Some(word(8) as i32)
     }
 }
 

@@ -70,9 +70,13 @@ async fn path_at(thread: &Tracee, address: u64) -> Option<Vec<u8>> {
     Some(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes().to_vec())
 }
 
-/// The one that the path would name under /proc.
-fn view_named_by(path: &[u8]) -> Option<View> {
-    View::named(str::from_utf8(path.rsplit(|byte| *byte == b'/').next()?).ok()?)
+fn may_show_counters(path: &[u8]) -> bool {
+    let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+    str::from_utf8(name).ok().and_then(View::named).is_some_and(View::has_counters)
+}
+
+fn is_kernels(path: &[u8]) -> bool {
+    path.starts_with(b"/sys/") || path.starts_with(b"/proc/")
 }
 
 /// Whether the thread sleeps at home, and not for the keeper's sake or in the stub's wait for the next call.
@@ -84,14 +88,18 @@ fn waits_in_own_call(tid: Pid) -> bool {
 impl Process {
     pub fn is_followed(&self) -> bool {
         let earned = || self.trace_budget.since.elapsed().div_duration_f32(LIFE_FOR_EACH_CALL) as u64;
-        let may_keep_view = self.program.views.is_reader && self.job.has_spread.get();
-        let has_cause =
-            || self.record.used_away.get().cpu_ns >= TICK_NS || self.program.views.has_bookmarks() || may_keep_view;
         let has_budget =
             || self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned();
         self.role.is_native()
             && !self.record.is_held_here()
-            && (self.program.views.calls_to_follow > 0 || self.is_followed_for_filters() || has_cause() && has_budget())
+            && (self.program.views.calls_to_follow > 0
+                || self.is_followed_for_filters()
+                || self.has_cause_to_follow() && has_budget())
+    }
+
+    fn has_cause_to_follow(&self) -> bool {
+        let may_keep_view = self.program.views.is_reader && self.job.has_spread.get();
+        self.record.used_away.get().cpu_ns >= TICK_NS || self.program.views.has_bookmarks() || may_keep_view
     }
 
     /// For a thread that is entering a watched call. Only the result of an open, or of a receipt, will tell whether the file is under /proc.
@@ -108,10 +116,15 @@ impl Process {
         };
         let thread = self.thread(tid)?;
         let path = path_at(&thread.tracee, address).await.unwrap_or_default();
-        thread.at_exit.stop_if(view_named_by(&path).is_some_and(View::has_counters));
+        thread.at_exit.stop_if(may_show_counters(&path));
         let are_all_for_home = self.job.spec.recovery.is_some() || self.job.spec.options.is_confined();
-        if are_all_for_home || path.starts_with(b"/sys/") || path.starts_with(b"/proc/") {
+        if are_all_for_home || is_kernels(&path) {
             self.record.facts.borrow_mut().opens_for_home += 1;
+        }
+        // No row of `watched` has anything to do for a further such open, unless another stop or an interrupt comes first.
+        let is_plain = self.threads.len() == 1 && self.filters.allow_keepers_calls() && !self.has_cause_to_follow();
+        if is_plain && !are_all_for_home && self.job.cpus.is_none() {
+            self.thread(tid)?.tracee.pass_opens(|path| !may_show_counters(path) && !is_kernels(path));
         }
         Ok(())
     }
