@@ -168,6 +168,10 @@ impl Tracee {
         self.0.born.replace(Some(Box::new(Born(Arc::downgrade(&child.0), registers))));
     }
 
+    pub(crate) fn has_given_birth(&self) -> bool {
+        self.0.born.borrow().is_some()
+    }
+
     /// A thread or a process that it has made and nobody has claimed, and the registers of that call. Linux reports no
     /// `Birth` for a thread that is being killed, so this has to be asked at `Exiting` too.
     pub fn unclaimed_child(&self) -> Option<(i32, Registers)> {
@@ -198,10 +202,6 @@ impl Tracee {
     /// Has `hook` called once its process can run no more, but before its parent is told.
     pub fn before_reaping(&self, hook: impl FnOnce() + Send + Sync + 'static) {
         self.0.before_reaping.set(Some(Box::new(hook)));
-    }
-
-    pub(crate) fn has_reaping_hook(&self) -> bool {
-        self.0.before_reaping.borrow().is_some()
     }
 
     pub(crate) fn prepare_reaping(&self) {

@@ -4,6 +4,7 @@
 
 mod handover;
 mod queue;
+mod vigil;
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{HashMap, HashSet};
@@ -21,6 +22,8 @@ use tokio::time::{Instant, sleep_until};
 
 pub use self::handover::{Handover, SYSCALL};
 use self::queue::Queue;
+use self::vigil::Vigil;
+pub use self::vigil::idle_cpu_ns;
 use crate::brake::Brake;
 use crate::clock;
 use crate::exits::{self, Exits};
@@ -120,10 +123,8 @@ impl Tracer {
         let (tid, status) = (tracee.tid(), tracee.exit_status()?);
         let watched = self.exits.borrow_mut().watch(tid, decode(status, process_cpu_ns(tid))).ok();
         let pidfd = watched.filter(|_| self.stays_traced.get().is_some_and(|stays| !stays(tracee)));
-        if pidfd.is_some()
-            && tracee.has_reaping_hook()
-            && Fields::of(tid, "status").is_ok_and(|status| status.number("Threads", 10) == 1)
-        {
+        let is_last = || Fields::of(tid, "status").is_ok_and(|status| status.number("Threads", 10) == 1);
+        if pidfd.is_some() && (!tracee.has_given_birth() || is_last()) {
             tracee.prepare_reaping();
         }
         let _deaths = self.deaths.lock();
@@ -290,9 +291,16 @@ impl Tracer {
 
     async fn follow_signals(&self, before_collecting: impl AsyncFn()) -> io::Result<()> {
         let (mut next_sweep, mut is_sweep_owed) = (Instant::now(), false);
+        // A runner's cores are another's.
+        let (may_stay_awake, mut vigil, mut had_news) = (self.stays_traced.get().is_some(), Vigil::default(), false);
         loop {
+            let has_more = std::mem::take(&mut had_news) && may_stay_awake && {
+                let_tasks_run().await;
+                vigil.wait_for(|| peek(None).is_some())
+            };
             let sender = tokio::select! {
                 biased;
+                () = async {}, if has_more => None,
                 sender = self.next_sigchld() => Some(sender?),
                 () = async { sleep_until(next_sweep).await }, if is_sweep_owed => None,
             };
@@ -304,7 +312,7 @@ impl Tracer {
                     self.pass_or_collect(Some(tid));
                 }
             } else {
-                self.sweep(count).await;
+                had_news = self.sweep(count).await && count <= FEW_TRACEES;
                 next_sweep = Instant::now() + SWEEP_PAUSE_PER_TRACEE * count as u32;
             }
         }
@@ -312,14 +320,16 @@ impl Tracer {
 
     /// The kernel names the youngest tracee first. Those that are let go on between batches can stop again so soon that the old
     /// ones never come up. So once there have been as many statuses as tracees, the rest is collected in one go.
-    async fn sweep(&self, tracees: usize) {
-        for _ in 0..=tracees / BATCH {
-            if !(0..BATCH).all(|_| self.pass_or_collect(None)) {
-                return;
+    /// Returns whether there was any.
+    async fn sweep(&self, tracees: usize) -> bool {
+        for batch in 0..=tracees / BATCH {
+            if let Some(count) = (0..BATCH).find(|_| !self.pass_or_collect(None)) {
+                return batch + count > 0;
             }
             tokio::task::yield_now().await;
         }
         self.collect_all();
+        true
     }
 
     /// SIGCHLD does not queue, so one read empties the descriptor, and names only the first that has news.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use roam_os::clock;
 use roam_os::procfs::CoreTimes;
+use roam_os::tracer::idle_cpu_ns;
 
 const PERIOD: Duration = Duration::from_millis(500);
 
@@ -26,7 +27,7 @@ impl Load {
 
     /// Its CPU time, but no more than its busiest thread has wanted a core. Eight threads that each rest most of the time delay nobody.
     pub fn busy_time(&mut self) -> Duration {
-        let cpu_ns = clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID);
+        let cpu_ns = clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID).saturating_sub(idle_cpu_ns()).max(self.cpu_ns);
         if self.looked.0.elapsed() >= PERIOD {
             let (then, then_ns) = std::mem::replace(&mut self.looked, (Instant::now(), cpu_ns));
             let is_idle = Duration::from_nanos(cpu_ns - then_ns) < then.elapsed() / 2;
