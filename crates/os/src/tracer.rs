@@ -285,7 +285,7 @@ impl Tracer {
             if sweeps_now {
                 while self.collect_one(None) {}
             }
-            let_tasks_run().await;
+            if !*queue::EAGER {let_tasks_run().await;}
         }
     }
 

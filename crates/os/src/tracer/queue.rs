@@ -23,6 +23,7 @@ const IS_BEING_WRITTEN: u64 = 1 << 31;
 /// Of `si_pid` in a `siginfo_t`. Linux gives the ID that the sender has in the tracer's namespace.
 const SENDER_OFFSET: i32 = 16;
 
+pub static EAGER: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ROAM_EAGER").is_ok());
 pub struct Queue {
     /// How many bytes have been taken.
     taken: Cell<u64>,
@@ -59,7 +60,7 @@ impl Queue {
 
     pub fn pop(&self) -> Option<i32> {
         let (tid, before) = (self.first()?, self.taken.replace(self.taken.get() + RECORD_BYTES));
-        self.consumed.word(0).store(before, SeqCst);
+        self.consumed.word(0).store(if *EAGER {self.taken.get()} else {before}, SeqCst);
         Some(tid)
     }
 
