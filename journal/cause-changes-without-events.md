@@ -5,9 +5,9 @@ A body's private mapping is a copy, and the process comes home when the file cha
 
 | change | case |
 |---|---|
-| a store through a shared mapping, while its writer keeps the file open | [still-stored-from-outside](bug-still-stored-from-outside.md) |
+| a store through a shared mapping, while its writer keeps the file open | [still-stored-from-outside](bugs/still-stored-from-outside.md) |
 | a write by another client of NFS or FUSE | `changed-on-server` |
-| how short the file has been, once it has grown again | [regrown-from-outside](bug-regrown-from-outside.md) |
+| how short the file has been, once it has grown again | [regrown-from-outside](bugs/regrown-from-outside.md) |
 
 mmap(2) calls all that unspecified, but Linux always shows it. At 6ea925e each case fails in its first round.
 

@@ -1,7 +1,7 @@
 # A held process's debt ran out by the clock
 
 ## The problem
-A process that was held at its start [catches up](bug-signal-kills-held.md) before it takes a signal that would kill it. [slow-kill-loop](bug-slow-kill-loop.md) had lost one script of sixty in three runs of ten,
+A process that was held at its start [catches up](bugs/signal-kills-held.md) before it takes a signal that would kill it. [slow-kill-loop](bugs/slow-kill-loop.md) had lost one script of sixty in three runs of ten,
 and then none in 104 rounds. It did not fail here either: 15 rounds at `6ea925e`, with a busy loop on each of the lab's cores. So what killed those scripts is still not proven.
 
 But the ways in which a process stopped counting as behind too soon had one cause. Its debt was the length of its last hold, and lapsed after that long, whatever it had got done by then:

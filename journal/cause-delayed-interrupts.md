@@ -1,6 +1,6 @@
 # A delayed SIGINT was overtaken through shared memory
 
-A SIGINT from outside the job [is delayed](bug-ctrl-c-hangs-pool.md) for a body that uses named semaphores, so that Python does not die with a lock. At 6ea925e the body meanwhile saw
+A SIGINT from outside the job [is delayed](bugs/ctrl-c-hangs-pool.md) for a body that uses named semaphores, so that Python does not die with a lock. At 6ea925e the body meanwhile saw
 posts and stores that were made after `kill` had returned (`ctrl-c-behind-semaphore`, `ctrl-c-beside-lock`). And one that never left its lock alone for 30 ms got the signal there after all (`ctrl-c-busy-lock`).
 
 ## Options

@@ -4,9 +4,9 @@
 Natively the sender of a fatal signal ends the whole process within its `kill`: the kernel notes the status, and gives every thread SIGKILL (`complete_signal`). It skips that if the thread that is named, which for a process is the first, is traced.
 The process then ends only once a thread has taken the signal and been resumed. That has two effects.
 
-1. Other threads run on for some 100 µs, and [can store to shared memory](bug-killed-but-renames.md#what-is-left) (`killed-but-stores`).
-2. A thread in a wait that only SIGKILL ends, as for a hung server, never takes the signal. The keeper sent SIGKILL instead, and [corrected the status](bug-hung-disk-signal.md) for a parent in the job.
-   [One outside](bug-hung-first-process.md), or [one with an io_uring](bug-hung-child-ring.md), was told of a signal that nobody had sent.
+1. Other threads run on for some 100 µs, and [can store to shared memory](bugs/killed-but-renames.md#what-is-left) (`killed-but-stores`).
+2. A thread in a wait that only SIGKILL ends, as for a hung server, never takes the signal. The keeper sent SIGKILL instead, and [corrected the status](bugs/hung-disk-signal.md) for a parent in the job.
+   [One outside](bugs/hung-first-process.md), or [one with an io_uring](bugs/hung-child-ring.md), was told of a signal that nobody had sent.
 
 ## What has changed
 The second is now a late end, and no longer a wrong status. SIGKILL is sent only if the parent will be shown the true signal: it is in the job, in its PID namespace, and has no io_uring open. Otherwise the process ends with its call,
@@ -28,7 +28,7 @@ An earlier attempt had judged the late end to be the worse bug. It is chosen now
    That settles the stores. Keeping every other thread from running would not help either, since the first may be the one that stores.
 4. **A killable wait ends only if the thread has SIGKILL pending.** The kernel sets that in three ways: for SIGKILL itself, which also fixes the status; by the shortcut, which step 1 rules out; and when another thread of the process takes a signal, exits the group or execs.
 5. **There is no other thread.** Only a thread of the process can make one, and its only thread is in the wait. One that was made beforehand is seen as in step 2, and by the last `exit`. A deputy has one, since its calls pass the keeper.
-6. **It cannot be let go once it waits.** `PTRACE_DETACH` needs a stop. Ending the tracing thread kills it by `PTRACE_O_EXITKILL`, and without that option it [went on waiting](bug-hung-server-status.md), for the same reason as the native run above.
+6. **It cannot be let go once it waits.** `PTRACE_DETACH` needs a stop. Ending the tracing thread kills it by `PTRACE_O_EXITKILL`, and without that option it [went on waiting](bugs/hung-server-status.md), for the same reason as the native run above.
 7. **After SIGKILL the status cannot be changed.** A wait reads the group's exit code, which is set as SIGKILL is sent. The exit stop comes later, and a tracer can write only the thread's own code. So the result has to be corrected in the parent's memory,
    which needs a stop between the wait and its use. A parent outside the job has none, and a ring's result comes without a call.
 

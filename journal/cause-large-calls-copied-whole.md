@@ -11,7 +11,7 @@ once more to put the preface in front. It went over a reply's twice: out of the 
 |---|---|
 | renew from another thread | [decided against](leases.md#what-was-guessed-wrongly): the lease would hold while the runner can do nothing |
 | carry no call above some megabytes | every large read would bring its process home |
-| copy and encode in pieces | [tried before](bug-flooded-link.md#an-attempt-at-the-rest): many calls were copied at once and filled the host, and replies were no better |
+| copy and encode in pieces | [tried before](bugs/flooded-link.md#an-attempt-at-the-rest): many calls were copied at once and filled the host, and replies were no better |
 | **no copies on the link, and pieces for the two that remain** | chosen |
 
 - The link takes the data out of a large call or reply and sends it as it is, in fragments of their own, ahead of the batch that its message ends. The reader

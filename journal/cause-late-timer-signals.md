@@ -6,7 +6,7 @@ So this is no native answer, although one native run on a busy machine had only 
 
 **Cause.** To push a frame and to return from it, the runner has the thread run several times, and waits for each. Among twelve threads each of those turns
 takes milliseconds, in which the others use up further periods. Signals were thus delivered more slowly than they fell due, and the runner dropped what it owed beyond four ticks.
-That is why [a larger allowance alone](bug-timer-among-threads.md) had not helped: the debt grows without end.
+That is why [a larger allowance alone](bugs/timer-among-threads.md) had not helped: the debt grows without end.
 
 | version | signals for about 300 periods |
 |---|---|
@@ -28,7 +28,7 @@ at which the process is running. A program that waits for `CLOCK_MONOTONIC_COARS
 
 | cure | verdict |
 |---|---|
-| count moves on the timer | [tried](bug-timer-behind-moves.md): up to 22 ms early. And moves alone would then end a process that only sleeps, by SIGPROF |
+| count moves on the timer | [tried](bugs/timer-behind-moves.md): up to 22 ms early. And moves alone would then end a process that only sleeps, by SIGPROF |
 | take them off every clock | not built. Home's kernel has counted the deputy's time for good, so each account would need a negative amendment |
 
 So the old case asked for more than Linux does. `tests/cases/timer-behind-moves` now computes for two ticks between its 300 calls. With the same 30 ms of slack, the timer has to

@@ -3,7 +3,7 @@
 ## The problem
 A file may be cached, or mapped shared from a copy, only while nobody can store to it. No system call gives a file's count of writers, so the keeper
 asked for a read lease, which Linux grants only if there is none, and gave it back at once. Any program at home that opened the file with
-`O_WRONLY | O_NONBLOCK` in between got EAGAIN ([nonblocking-open](bug-nonblocking-open.md)). Since a look could do harm, it was also kept rare: files that
+`O_WRONLY | O_NONBLOCK` in between got EAGAIN ([nonblocking-open](bugs/nonblocking-open.md)). Since a look could do harm, it was also kept rare: files that
 had had a writer were left alone for ever longer, and mapped files were not looked at at all, which was the cause of [further wrong answers](cause-changes-without-events.md).
 
 ## Options

@@ -14,7 +14,7 @@ Within those 2 s a guest can still allocate beyond the new limit. To be exact, h
 1. A return must end with the guest's mappings in the deputy's address space, since only an exec gives a process another.
 2. Every way to add to an address space goes through `may_expand_vm`, which compares its whole size with the limit of the *calling* process, even where a mapping only replaces another.
 3. The deputy, and whatever it makes from then on, has the lowered limit, which only that capability raises.
-4. So the caller must be another process. One that shares the memory must exist beforehand, for every guest, and the user could have it run any code under the old hard limit ([tried](bug-limited-from-shell.md#what-is-left)).
+4. So the caller must be another process. One that shares the memory must exist beforehand, for every guest, and the user could have it run any code under the old hard limit ([tried](bugs/limited-from-shell.md#what-is-left)).
    One that does not share it can only grow a stack, through `/proc/PID/mem`. Such a mapping grows down for good, so a fault below it would no longer be one.
 5. The process cannot come home before the call, which nothing announces. And the call cannot be refused, since the deputy must have the user's IDs.
 
@@ -27,7 +27,7 @@ That could be built, but would slow every guest of a pool whose distributions di
 The stub takes a few of the host's `max_map_count`. Where that equals home's, a guest is refused its last few mappings. Catching that takes the same stops, on every host, for programs that are within ten of 65,530 mappings. It was not built.
 
 ## Second reading
-By reading. **The argument for the lowered hard limit holds, but step 2 overstates.** `mremap` and `mprotect` can carve anonymous memory out of a reserve without that check, [as was tried](bug-limited-from-shell.md#what-is-left).
+By reading. **The argument for the lowered hard limit holds, but step 2 overstates.** `mremap` and `mprotect` can carve anonymous memory out of a reserve without that check, [as was tried](bugs/limited-from-shell.md#what-is-left).
 They cannot make a mapping of a file, so a guest that has mapped one while away still cannot return. A deputy could hold each such mapping from the start, but its own size would then count against the limit that the guest is under.
 
 The other three are not impossible, as is said above. They are open wrong answers, within 2 s of a `prlimit` or at the edge of a kernel's limit.

@@ -1,7 +1,7 @@
 # An orphan of `vfork` has no body of its own
 
 ## The problem
-Until its exec, a child of `vfork` runs in its parent's body. If the parent is killed meanwhile, that body is kept for the child. But the child [could not come home](bug-vfork-orphan-home.md), and [was not recovered](bug-vfork-orphan-lost.md).
+Until its exec, a child of `vfork` runs in its parent's body. If the parent is killed meanwhile, that body is kept for the child. But the child [could not come home](bugs/vfork-orphan-home.md), and [was not recovered](bugs/vfork-orphan-lost.md).
 
 ## Options
 | way | verdict |

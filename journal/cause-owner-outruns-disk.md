@@ -1,6 +1,6 @@
 # An owner who outruns the disk: either he waits or a guest dies
 
-**No cure was found.** This is the argument that none exists while the owner comes first. `tests/cases/fast-owner` stays marked, and [its entry](bug-fast-owner.md) has what was done to make it rare.
+**No cure was found.** This is the argument that none exists while the owner comes first. `tests/cases/fast-owner` stays marked, and [its entry](bugs/fast-owner.md) has what was done to make it rare.
 
 ## The argument
 A host has F bytes free, and a guest whose memory exists nowhere else. The owner takes W bytes, more than F, at r bytes a second. The disk and the link together carry d bytes a second.

@@ -1,7 +1,7 @@
 # A confined job's links are followed with its user's rights
 
 ## The problem
-A confined job made `log` a link to `../.profile`, and the user's next `>log` emptied that file before `roam run` started. No check at the start can come in time, so the link must never exist. [Earlier attempts](bug-planted-link.md) found no rule that held.
+A confined job made `log` a link to `../.profile`, and the user's next `>log` emptied that file before `roam run` started. No check at the start can come in time, so the link must never exist. [Earlier attempts](bugs/planted-link.md) found no rule that held.
 
 ## The options
 | way | verdict |

@@ -2,7 +2,7 @@
 
 ## The problem
 Frequent calls were [answered inside the process](in-process.md) by patching their `syscall` instruction in the C library. A program that reads that code found the patch,
-and a copy of it, as a library for hooking makes one, jumped to nowhere ([copied-library](bug-copied-library.md)). So code may be patched by default only where a read of it can be caught.
+and a copy of it, as a library for hooking makes one, jumped to nowhere ([copied-library](bugs/copied-library.md)). So code may be patched by default only where a read of it can be caught.
 
 ## Options
 | way | verdict |

@@ -8,7 +8,7 @@ and `confined-type-ahead`, `confined-job-control` and `confined-input-pipe` pass
 
 ## Mended: `confined-background-modes`
 The keeper stops each call that sets the modes of the job's terminal. If the caller is in the background and would hear SIGTTOU, it asks the relay, which has the user's rights and knows the job's groups.
-That meets the three objections to the [earlier attempt](bug-confined-background-modes.md): an orphaned group gets EIO, the signal goes to the whole group, and nothing is stopped in a pipeline, where a shell is refused the foreground.
+That meets the three objections to the [earlier attempt](bugs/confined-background-modes.md): an orphaned group gets EIO, the signal goes to the whole group, and nothing is stopped in a pipeline, where a shell is refused the foreground.
 
 The first version ended the call with ERESTARTSYS and asked for a trap. It looped for ever: at a trap the keeper puts a thread back inside its call, so the pending signal was never taken.
 Now the call is wound back if the signal stops the process, and is skipped with ERESTARTSYS if there is a handler. The case compares five ways with their native outcomes, at home and away.
@@ -31,7 +31,7 @@ A terminal cannot show a line without giving it up, and without `TIOCSTI` nothin
 So some job loses either its input or the shell's. This is no proof that the case's own job, which never polls, could not be served.
 
 ## Not mended: `shared-pipe-reopened`
-The writer and the job open one inode with the same credentials, and neither Landlock nor a read-only mount covers a pipe without a name. The [earlier attempts](bug-shared-pipe-reopened.md) stand. Two more were weighed:
+The writer and the job open one inode with the same credentials, and neither Landlock nor a read-only mount covers a pipe without a name. The [earlier attempts](bugs/shared-pipe-reopened.md) stand. Two more were weighed:
 
 | way | why not |
 |---|---|
@@ -63,7 +63,7 @@ Nor can roam refuse at the start: every confined job at a terminal would be refu
 
 | check | why it does not part them |
 |---|---|
-| owner, groups and mode | the same for both. Another group for the job [opens a hole](bug-shared-pipe-reopened.md) |
+| owner, groups and mode | the same for both. Another group for the job [opens a hole](bugs/shared-pipe-reopened.md) |
 | an access list | a pipe has none: EOPNOTSUPP |
 | the mount's flags and its map of IDs | a pipe's mount cannot be copied: `open_tree` gives EINVAL |
 | Landlock | under a rule that refused `/dev/null`, the pipe was opened for writing |

@@ -2,7 +2,7 @@
 
 ## The problem
 In [a storm](outside-check.md#at-3ad33f8) a host restarted, and its new daemon offered room while a job's link to the old boot was not yet known to be dead. Six replays were sent over that link.
-A replay is the live body at once, so each was "lost" a moment later. One process then ended by SIGPWR at its second real loss. [The earlier fix](bug-replay-on-dead-link.md) covers only links that are known to have ended.
+A replay is the live body at once, so each was "lost" a moment later. One process then ended by SIGPWR at its second real loss. [The earlier fix](bugs/replay-on-dead-link.md) covers only links that are known to have ended.
 
 ## Options
 - **Probe the link before each replay.** That costs a round trip, and the link can still die just after it.

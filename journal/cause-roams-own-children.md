@@ -1,6 +1,6 @@
 # Tasks that only roam has made could be noticed
 
-Two kinds of task exist at home without the program having been given them: the deputy's half of a child that its host then refuses, and [spare threads](bug-hung-server-loss.md). Both defects were found by reading.
+Two kinds of task exist at home without the program having been given them: the deputy's half of a child that its host then refuses, and [spare threads](bugs/hung-server-loss.md). Both defects were found by reading.
 
 ## A child that its host refuses
 The deputy forks first, since it gives the PID. If the host then refuses, that child exits, the parent's deputy reaps it and takes its SIGCHLD, and the call is made again at home.
@@ -14,7 +14,7 @@ Giving the child no exit signal was ruled out, since that cannot be changed once
 `host_limits::a_child_that_a_host_refuses_is_born_at_home` has the old zombie and `CLONE_PARENT`. No test makes a sibling end within that millisecond.
 
 ## Spare threads and limits on processes
-A deputy's refused fork [was already made again](bug-spare-at-limit.md) without the job's spare threads. A process at home could still be refused: in `tests/cases/spare-at-home` it had 8 children where natively it has 9.
+A deputy's refused fork [was already made again](bugs/spare-at-limit.md) without the job's spare threads. A process at home could still be refused: in `tests/cases/spare-at-home` it had 8 children where natively it has 9.
 
 Now a job that has spread stops at each fork, and while it has spare threads, at the fork's end too. After EAGAIN they are dismissed, and the call is made again. That is one more stop for a fork, and two beside a file server.
 
@@ -25,4 +25,4 @@ with that many more threads, and a keeper's own threads count in its user's cgro
 A native run, without roam: a program that forks until `RLIMIT_NPROC` of 20 refuses it had 17 children beside an idle process, and 16 when that had one more thread.
 
 So the outsider's EAGAIN is an ordinary one. But that is a run beside another job: beside this job, natively, it would have had 17. **The answer is not native, and is a stated limit.**
-No exact cure was found. Linux charges a thread to its real user and to its process's cgroup, and a deputy has no right to change the first. Doing without the thread brings back [a hang after a loss](bug-hung-server-loss.md), which is far likelier than a user's last task.
+No exact cure was found. Linux charges a thread to its real user and to its process's cgroup, and a deputy has no right to change the first. Doing without the thread brings back [a hang after a loss](bugs/hung-server-loss.md), which is far likelier than a user's last task.

@@ -20,7 +20,7 @@ and all else is like a wait for a core. Such a wait is in one of three places (`
 Going by the host's answer alone would have shown a sleeper as running during each move, since a freeze withdraws its call.
 
 A job's reads of `/proc` were amended only once a process had left. The first hold now starts that too. **The cost** is that a job which is
-held but never spreads pays for the stop at each open, about 100 µs ([figures](bug-proc-cpu-time.md#cost)).
+held but never spreads pays for the stop at each open, about 100 µs ([figures](bugs/proc-cpu-time.md#cost)).
 
 **What is left.** Before its first hold or departure, a job can see `t` in one of its processes, for the moment of a stop. A sleeper can be `R` for the
 moment between a stop and the keeper's note of it.

@@ -12,7 +12,7 @@ Only an exec leads to the state of zeros. A deputy has a signal stack of its own
 
 | option | verdict |
 |---|---|
-| Start bodies with zeros, and keep them if the thread had them ([tried](bug-empty-signal-stack.md)) | the case passes, but the answer is still wrong after a return. And an exec away always leaves zeros, so a program that natively gets ENOMEM would then succeed |
+| Start bodies with zeros, and keep them if the thread had them ([tried](bugs/empty-signal-stack.md)) | the case passes, but the answer is still wrong after a return. And an exec away always leaves zeros, so a program that natively gets ENOMEM would then succeed |
 | Give deputies no signal stack, and ask for the handler's flags at each signal | one more stop for each signal, and each exec away must first copy the body's flags to the deputy |
 | Stop every `sigaltstack`, and answer from a flag that follows forks, execs and moves | exact. Every thread of a Rust or Go program would stop for it, at home too |
 

@@ -3,7 +3,7 @@
 ## The problem
 A process that stores into memory which it reserved earlier makes no call. At home only the keeper's samples saw that, and on a host only the runner's looks. A core
 fills huge pages at 10 GB/s or more, so a look that was 30 ms late let the kernel kill a process. Each earlier fix made the looks more frequent
-([unseen-growth](bug-unseen-growth.md), [late-growth](bug-late-growth.md), [hungry-parents](bug-hungry-parents.md)), and none could make them punctual.
+([unseen-growth](bugs/unseen-growth.md), [late-growth](bugs/late-growth.md), [hungry-parents](bugs/hungry-parents.md)), and none could make them punctual.
 
 Those cases fail only by bad luck. To stop the keeper or the runner for two seconds makes it certain: at `6ea925e`, `tests/cases/late-keeper` failed 2 runs of 2, and `late-runner` its one run.
 
@@ -12,7 +12,7 @@ Those cases fail only by bad luck. To stop the keeper or the runner for two seco
 |---|---|
 | A cgroup for the job with `memory.high` | A probe on Linux 6.1 showed that it brakes: three unwatched workers of 300 MB in 640 MB all lived. But cgroup v1 does not have it. On v2 a cgroup with processes can have no limited child, so the job would have to leave its session's or its service's. It would then escape that one's limits and filters, and outlive `systemctl stop`. Not built |
 | On v1, a limit with `oom_kill_disable` | Only faults in user mode wait. A `read` into a fresh page fails with EFAULT, which is a wrong answer. Not built |
-| A perf counter for each thread, which sends SIGSTOP every so many faults | [Tried earlier](bug-unseen-growth.md): a fault is 4 kB or 2 MB, so it is either too coarse or up to 2.2 times slower. Each birth needs work |
+| A perf counter for each thread, which sends SIGSTOP every so many faults | [Tried earlier](bugs/unseen-growth.md): a fault is 4 kB or 2 MB, so it is either too coarse or up to 2.2 times slower. Each birth needs work |
 | The tracepoint `rss_stat` with a filter | It misses copied pages, and slows every fault on the machine. Not built |
 | **Two inherited perf events with a BPF program each** | Built. It needs no cgroup, so the job stays where its user put it, and v1 and v2 are alike |
 
@@ -34,9 +34,9 @@ stays pending. One that is sent during the very fault that uses up the allowance
 So the tracer then sends it again (`a_sigcont_that_the_brake_discards_is_sent_again`). What is left is that this one names the keeper as its sender, and that it is lost if the keeper interrupts the thread during the same fault.
 
 ## Signals for a held process
-On a full home, a held process runs only the handler of a repeated signal. One that left by a jump was held again after 2 MB, for each signal, and a hundred got it killed ([leaps-fill-home](bug-leaps-fill-home.md)).
+On a full home, a held process runs only the handler of a repeated signal. One that left by a jump was held again after 2 MB, for each signal, and a hundred got it killed ([leaps-fill-home](bugs/leaps-fill-home.md)).
 No brake can allow less than a page, so the signal has to wait: once a handler has grown like that, its signal stays pending until home has room. That is what a process sees that gets no CPU.
-Other signals still come, and so do the first three requests to end. The stepping through `siglongjmp` that [jumps-fill-home](bug-jumps-fill-home.md) added became needless, and is gone.
+Other signals still come, and so do the first three requests to end. The stepping through `siglongjmp` that [jumps-fill-home](bugs/jumps-fill-home.md) added became needless, and is gone.
 
 ## Tests
 `late-keeper`, `late-runner`, `unseen-growth`, `hungry-parents`, `leaps-fill-home` and `jumps-fill-home` in `tests/cases`, and the unit tests in `brake/mod.rs`.

@@ -5,8 +5,8 @@ Two cases were marked because a tracer hears of a signal only when a thread stop
 
 | case | what the tracer lacks |
 |---|---|
-| [`aimed-from-outside`](bug-aimed-from-outside.md) | which thread the sender named. The details are the same for all |
-| [`killed-but-stores`](bug-killed-but-renames.md) | a moment inside the sender's `kill`, in which Linux natively ends all threads. 27 of 30 processes stored after it |
+| [`aimed-from-outside`](bugs/aimed-from-outside.md) | which thread the sender named. The details are the same for all |
+| [`killed-but-stores`](bugs/killed-but-renames.md) | a moment inside the sender's `kill`, in which Linux natively ends all threads. 27 of 30 processes stored after it |
 
 Both pass now. A BPF program on the tracepoint `signal_generate` runs inside the sender's call (`os/src/sendings`). A keeper attaches it when one of its processes first gets hidden masks,
 which is mostly at a second thread. For any other signal on the machine it returns after one read, or three if the recipient is traced.

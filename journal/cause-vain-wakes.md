@@ -49,7 +49,7 @@ The first three have since been [mended](cause-bare-sigcont.md), and so has [the
 - SIGCONT wakes every thread of a seized process, whatever its mask. Calls are resumed as after a move, but a shielded one returns what it has, or starts its timeout again, as it does natively after a stop.
 - `/proc/PID/status` shows hidden signals as blocked, wherever it also shows the tracer.
 - Signals for which the process has a signalfd are not hidden, or it would find them. A thread that does not block such a signal can still be woken by it.
-- [`aimed-from-outside`](bug-aimed-from-outside.md) has another cause, and no cure by a tracer alone.
+- [`aimed-from-outside`](bugs/aimed-from-outside.md) has another cause, and no cure by a tracer alone.
 
 ## Costs
 The stop at each write of a threaded process stays, since `killed-but-writes` needs it. It is now one stop and one read of `/proc/PID/status`, with no second stop at the exit and no look at the descriptor.

@@ -4,8 +4,8 @@
 Two open bugs, and several mended ones, had one cause.
 
 - A traced zombie belongs to its tracer. Its pidfd is readable at once, but its parent can reap it only after the keeper has. The repair was a filter that stopped the waits of each
-  process that had made a pidfd. It could not know of [a pidfd from elsewhere](bug-lent-pidfd-wait.md), nor help a parent outside the job.
-- Linux reports no birth if the parent is being killed. The keeper looked for unclaimed tracees once a second, and parked their parents to be sure. So [an orphan started late](bug-orphan-starts-late.md).
+  process that had made a pidfd. It could not know of [a pidfd from elsewhere](bugs/lent-pidfd-wait.md), nor help a parent outside the job.
+- Linux reports no birth if the parent is being killed. The keeper looked for unclaimed tracees once a second, and parked their parents to be sure. So [an orphan started late](bugs/orphan-starts-late.md).
 
 ## The cure
 Every thread of a job stops as it exits (`PTRACE_O_TRACEEXIT`), and the tracer deals with that stop by itself (`os/src/tracer.rs`).

@@ -76,28 +76,28 @@ Sweep and threads forward 3% more calls.
 ## Single calls
 | what | cost | for |
 |---|---|---|
-| a write to a pipe, socket or terminal by a threaded process at home | 60 to 130 µs more | [resized-window](bug-resized-window.md) |
-| opening a file to read it at home, in a job that has spread | 110 µs instead of 5 | [proc-cpu-time](bug-proc-cpu-time.md) |
-| a frequent call away, made outside the C library or by a static program | 24 to 76 µs instead of under one | [patched-code](bug-patched-code.md) |
-| a frequent call away that meets another thread's in the stub | 24 to 76 µs instead of under one | [tiny-stack](bug-tiny-stack.md) |
-| a `truncate` or `ftruncate` | two stops | [widely-regrown-map](bug-widely-regrown-map.md) |
-| any call of a process that had sandboxed itself before its job spread | some 70 µs more | [filtered-reader](bug-filtered-reader.md) |
-| under `--recover`, a `time()` in the first six ticks of a second | waits for the rest of them | [lagging-logged-time](bug-lagging-logged-time.md) |
-| a private `mmap` of 2 MB or more at home | a stop | [small-pieces-fill-home](bug-small-pieces-fill-home.md) |
-| at home, a `clone3`, a `signalfd`, a shared writable mapping of a file, a wait for an io_uring, a large `mremap` or `mprotect` | a stop | [untraced-clone3](bug-untraced-clone3.md), [signalfd-cpu-time](bug-signalfd-cpu-time.md), [mapped-both-ways](bug-mapped-both-ways.md), [ring-wait](bug-ring-wait.md), [late-sampled-growth](bug-late-sampled-growth.md) |
-| a `brk` at home | a stop: short commands take some 10% longer, and a loop of small `malloc`s 22% | [late-sampled-growth](bug-late-sampled-growth.md) |
+| a write to a pipe, socket or terminal by a threaded process at home | 60 to 130 µs more | [resized-window](bugs/resized-window.md) |
+| opening a file to read it at home, in a job that has spread | 110 µs instead of 5 | [proc-cpu-time](bugs/proc-cpu-time.md) |
+| a frequent call away, made outside the C library or by a static program | 24 to 76 µs instead of under one | [patched-code](bugs/patched-code.md) |
+| a frequent call away that meets another thread's in the stub | 24 to 76 µs instead of under one | [tiny-stack](bugs/tiny-stack.md) |
+| a `truncate` or `ftruncate` | two stops | [widely-regrown-map](bugs/widely-regrown-map.md) |
+| any call of a process that had sandboxed itself before its job spread | some 70 µs more | [filtered-reader](bugs/filtered-reader.md) |
+| under `--recover`, a `time()` in the first six ticks of a second | waits for the rest of them | [lagging-logged-time](bugs/lagging-logged-time.md) |
+| a private `mmap` of 2 MB or more at home | a stop | [small-pieces-fill-home](bugs/small-pieces-fill-home.md) |
+| at home, a `clone3`, a `signalfd`, a shared writable mapping of a file, a wait for an io_uring, a large `mremap` or `mprotect` | a stop | [untraced-clone3](bugs/untraced-clone3.md), [signalfd-cpu-time](bugs/signalfd-cpu-time.md), [mapped-both-ways](bugs/mapped-both-ways.md), [ring-wait](bugs/ring-wait.md), [late-sampled-growth](bugs/late-sampled-growth.md) |
+| a `brk` at home | a stop: short commands take some 10% longer, and a loop of small `malloc`s 22% | [late-sampled-growth](bugs/late-sampled-growth.md) |
 | a `read` at home | 45 ns more | the same |
 
 ## Availability
 - Held processes' turns take up to a quarter of home's cores, and a large process waits 2 s or more for home's last memory.
 - While a file server is mounted, each deputy has one more thread.
-- A lost process that is larger than every remaining node [waits for a larger one](bug-replay-too-large.md), and so does its parent.
-- Guests go to the disk sooner for an owner who grows fast, sometimes without need. In one trial he kept 79 to 90% of his core meanwhile, against 91 to 96% before ([fast-owner](bug-fast-owner.md)).
-- On a home that its own job has largely filled, an allocation can [wait for 10 s](bug-trusted-allocation-kills.md). A move to a host that has filled meanwhile [fails](bug-crowded-arrival.md).
-- Guests also go to the disk [to take turns with a sibling there](bug-family-on-disk.md), and [after waiting 5 s for room at home](bug-no-changing-places.md). Held processes' turns can [fill four fifths of home](bug-large-growers-wait.md).
-- A blocked write that has been [cut](bug-blocked-writes-fill-home.md) crosses the link again.
-- A confined job [cannot set the terminal's title or the clipboard](bug-terminal-answer.md), or show links and pictures.
-- A job that a power cut has killed has [an unknown status](bug-long-job-status.md), and no longer 137.
+- A lost process that is larger than every remaining node [waits for a larger one](bugs/replay-too-large.md), and so does its parent.
+- Guests go to the disk sooner for an owner who grows fast, sometimes without need. In one trial he kept 79 to 90% of his core meanwhile, against 91 to 96% before ([fast-owner](bugs/fast-owner.md)).
+- On a home that its own job has largely filled, an allocation can [wait for 10 s](bugs/trusted-allocation-kills.md). A move to a host that has filled meanwhile [fails](bugs/crowded-arrival.md).
+- Guests also go to the disk [to take turns with a sibling there](bugs/family-on-disk.md), and [after waiting 5 s for room at home](bugs/no-changing-places.md). Held processes' turns can [fill four fifths of home](bugs/large-growers-wait.md).
+- A blocked write that has been [cut](bugs/blocked-writes-fill-home.md) crosses the link again.
+- A confined job [cannot set the terminal's title or the clipboard](bugs/terminal-answer.md), or show links and pictures.
+- A job that a power cut has killed has [an unknown status](bugs/long-job-status.md), and no longer 137.
 
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.
@@ -108,88 +108,88 @@ The descendants of such a process take one stop for each of these calls.
 
 | call | at `a224000` | since | for |
 |---|---|---|---|
-| a small write to a file | 180 to 245 | 76 to 123 | [killed-but-writes](bug-killed-but-writes.md#cost) |
+| a small write to a file | 180 to 245 | 76 to 123 | [killed-but-writes](bugs/killed-but-writes.md#cost) |
 | a small write to a pipe | 173 to 247 | 82 to 103 | the same |
-| `pwrite` | 1 | 70 to 78 | [killed-but-renames](bug-killed-but-renames.md) |
+| `pwrite` | 1 | 70 to 78 | [killed-but-renames](bugs/killed-but-renames.md) |
 | `rename` | 2 | 65 to 94 | the same |
-| `open` and `close` | 204 to 245 | 242 to 298 | [closed-in-read](bug-closed-in-read.md) |
+| `open` and `close` | 204 to 245 | 242 to 298 | [closed-in-read](bugs/closed-in-read.md) |
 
-Two of those savings were inexact, and are undone. A write to a pipe [costs what it did at `a224000`](bug-closed-as-write-wakes.md), and each other row [some 30 µs more than it shows](bug-killed-at-signal-limit.md).
+Two of those savings were inexact, and are undone. A write to a pipe [costs what it did at `a224000`](bugs/closed-as-write-wakes.md), and each other row [some 30 µs more than it shows](bugs/killed-at-signal-limit.md).
 
 ## The fixes from `6753109` to `8e8a01f`
 These come on top of the costs above. The four workloads compute for the most part, and away from home, so they say little about them.
 
-**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bug-killed-but-writes.md)). It has [since fallen to 110 µs for a file](#a-threaded-process-at-home).
+**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bugs/killed-but-writes.md)). It has [since fallen to 110 µs for a file](#a-threaded-process-at-home).
 **The rest were not timed for this list.** They are the larger ones that the bugs' files name, and a stop takes some 60 µs.
 
 | what | cost | for |
 |---|---|---|
-| an open by a threaded process at home; its long and vectored reads, once it has had `/dev/urandom` or `/dev/zero` open; all its calls, if it has a filter of its own | two stops | [unwatched-calls](bug-unwatched-calls.md) |
-| its writes to a pipe or a socket | some seven more calls of the keeper's | [closed-in-write](bug-closed-in-write.md) |
-| making, renaming or removing a name, if home has an unusual writable FUSE mount | two stops, also away | [interrupted-mkdir](bug-interrupted-mkdir.md) |
-| a `recvmsg` at home, in a job that has spread | one or two stops | [passed-stat-file](bug-passed-stat-file.md) |
-| a vectored read at home, after an allocation of 16 MB or more | a stop | [vectored-read-kills](bug-vectored-read-kills.md) |
-| a wait, in a job with a subreaper | two stops | [adopted-zombie-time](bug-adopted-zombie-time.md) |
-| a read of 16 MB or more into fresh shared memory, away | a move home | [shared-growth-kills](bug-shared-growth-kills.md) |
-| a CPU timer, away | setting or reading it is a call to the runner | [timer-runs-ahead](bug-timer-runs-ahead.md) |
-| a runner's first transfer to each node | one more round trip | [knock-elsewhere](bug-knock-elsewhere.md) |
+| an open by a threaded process at home; its long and vectored reads, once it has had `/dev/urandom` or `/dev/zero` open; all its calls, if it has a filter of its own | two stops | [unwatched-calls](bugs/unwatched-calls.md) |
+| its writes to a pipe or a socket | some seven more calls of the keeper's | [closed-in-write](bugs/closed-in-write.md) |
+| making, renaming or removing a name, if home has an unusual writable FUSE mount | two stops, also away | [interrupted-mkdir](bugs/interrupted-mkdir.md) |
+| a `recvmsg` at home, in a job that has spread | one or two stops | [passed-stat-file](bugs/passed-stat-file.md) |
+| a vectored read at home, after an allocation of 16 MB or more | a stop | [vectored-read-kills](bugs/vectored-read-kills.md) |
+| a wait, in a job with a subreaper | two stops | [adopted-zombie-time](bugs/adopted-zombie-time.md) |
+| a read of 16 MB or more into fresh shared memory, away | a move home | [shared-growth-kills](bugs/shared-growth-kills.md) |
+| a CPU timer, away | setting or reading it is a call to the runner | [timer-runs-ahead](bugs/timer-runs-ahead.md) |
+| a runner's first transfer to each node | one more round trip | [knock-elsewhere](bugs/knock-elsewhere.md) |
 
 Availability, apart from the guests on disk and the held processes' turns above:
-- On a home that another job has filled, and with no host, a process of over 16 MB [waits for 60 s](bug-packed-home-kills.md). One that waits to come home can be late for a signal or a lost child, and so can [a parent on a full home](bug-hungry-parents.md).
-- A process that fits neither its home nor a host, and whose siblings have no memory to give up, [is killed](bug-full-beside-spinner.md) as it would be without roam. It used to wait.
-- Transfers [need UDP between the two nodes](bug-knock-elsewhere.md). One to a daemon that is down fails after 8 s, and no longer at once.
-- A move [waits for a call that changes a name](bug-interrupted-mkdir.md) on a home with such a FUSE mount, and is given up after 2 s.
-- A replay that cannot be exact is [made up to some 40 times](bug-replay-late-outcome.md#cost) instead of ten.
-- A stop during a replay [waits for its host](bug-stopped-replay.md#cost), for up to 5 s if that is silent.
-- Of two confined jobs on one terminal, [only one at a time can change its modes](bug-terminal-answer-left.md).
-- The keeper [uses one more capability](bug-limited-from-shell.md).
+- On a home that another job has filled, and with no host, a process of over 16 MB [waits for 60 s](bugs/packed-home-kills.md). One that waits to come home can be late for a signal or a lost child, and so can [a parent on a full home](bugs/hungry-parents.md).
+- A process that fits neither its home nor a host, and whose siblings have no memory to give up, [is killed](bugs/full-beside-spinner.md) as it would be without roam. It used to wait.
+- Transfers [need UDP between the two nodes](bugs/knock-elsewhere.md). One to a daemon that is down fails after 8 s, and no longer at once.
+- A move [waits for a call that changes a name](bugs/interrupted-mkdir.md) on a home with such a FUSE mount, and is given up after 2 s.
+- A replay that cannot be exact is [made up to some 40 times](bugs/replay-late-outcome.md#cost) instead of ten.
+- A stop during a replay [waits for its host](bugs/stopped-replay.md#cost), for up to 5 s if that is silent.
+- Of two confined jobs on one terminal, [only one at a time can change its modes](bugs/terminal-answer-left.md).
+- The keeper [uses one more capability](bugs/limited-from-shell.md).
 
 The protocol has changed again, so `8e8a01f` exchanges no work with `6753109`:
-- [Claims and grants](bug-packed-home-kills.md) have new fields, and so do [a call](bug-silent-host-time.md), and [a replay's plan and progress](bug-replay-slow-phase.md).
-- [The timers in an image](bug-timer-runs-ahead.md) have another form.
-- [A packet has a new kind of watch](bug-replay-stale-output.md). Under `--recover`, replies and their entries in the log also have the bytes that a call wrote without changing them.
-- [A new datagram proves an address](bug-knock-elsewhere.md). A node with another port than its peers cannot join those that run an earlier version.
+- [Claims and grants](bugs/packed-home-kills.md) have new fields, and so do [a call](bugs/silent-host-time.md), and [a replay's plan and progress](bugs/replay-slow-phase.md).
+- [The timers in an image](bugs/timer-runs-ahead.md) have another form.
+- [A packet has a new kind of watch](bugs/replay-stale-output.md). Under `--recover`, replies and their entries in the log also have the bytes that a call wrote without changing them.
+- [A new datagram proves an address](bugs/knock-elsewhere.md). A node with another port than its peers cannot join those that run an earlier version.
 
 ## After `8e8a01f`
-Of the comparisons of whole jobs, only the last has these fixes, and only those up to `e1801ff`. A confined shell [has no job control](bug-stolen-keyboard.md) in a pipeline, beside a script's background command, or where `hidepid` hides processes.
+Of the comparisons of whole jobs, only the last has these fixes, and only those up to `e1801ff`. A confined shell [has no job control](bugs/stolen-keyboard.md) in a pipeline, beside a script's background command, or where `hidepid` hides processes.
 
-At home, 50,000 lines from Java, node or a threaded Python [take 4 s or more](bug-killed-but-writes.md#cost), against 0.2 to 0.5 s natively.
+At home, 50,000 lines from Java, node or a threaded Python [take 4 s or more](bugs/killed-but-writes.md#cost), against 0.2 to 0.5 s natively.
 These further costs are as the bugs' files name them, and were not timed for this list:
 
 | what | cost | for |
 |---|---|---|
-| a threaded process's write at home to a socket that lingers | the keeper starts a thread | [lingering-socket](bug-lingering-socket.md) |
-| a resumed write to a Unix socket that is shut down | ends up to 250 ms late | [shut-down-in-write](bug-shut-down-in-write.md) |
-| the first large call on a host that has no room for it, if the process would not fit home | one more round trip | [big-call-small-home](bug-big-call-small-home.md) |
-| a threaded process's close of a blocking pipe or socket at home, a Ctrl-C for a body with shared memory, a handler in a flood of ignored signals, a body's end | more reads under `/proc` | [closed-in-read](bug-closed-in-read.md), [ctrl-c-behind-store](bug-ctrl-c-behind-store.md), [mask-in-flood](bug-mask-in-flood.md), [killed-zombie-time](bug-killed-zombie-time.md) |
-| a move that cuts a receipt in two | one more read of the process's memory | [short-name-buffer](bug-short-name-buffer.md) |
-| a request to end, for a process that is held for memory | the keeper reads two files every 2 ms, for up to 3 s | [slow-ctrl-c](bug-slow-ctrl-c.md) |
-| a signal for such a process, if its handler leaves by `siglongjmp` | up to 100 stops for each change of the mask | [jumps-fill-home](bug-jumps-fill-home.md) |
+| a threaded process's write at home to a socket that lingers | the keeper starts a thread | [lingering-socket](bugs/lingering-socket.md) |
+| a resumed write to a Unix socket that is shut down | ends up to 250 ms late | [shut-down-in-write](bugs/shut-down-in-write.md) |
+| the first large call on a host that has no room for it, if the process would not fit home | one more round trip | [big-call-small-home](bugs/big-call-small-home.md) |
+| a threaded process's close of a blocking pipe or socket at home, a Ctrl-C for a body with shared memory, a handler in a flood of ignored signals, a body's end | more reads under `/proc` | [closed-in-read](bugs/closed-in-read.md), [ctrl-c-behind-store](bugs/ctrl-c-behind-store.md), [mask-in-flood](bugs/mask-in-flood.md), [killed-zombie-time](bugs/killed-zombie-time.md) |
+| a move that cuts a receipt in two | one more read of the process's memory | [short-name-buffer](bugs/short-name-buffer.md) |
+| a request to end, for a process that is held for memory | the keeper reads two files every 2 ms, for up to 3 s | [slow-ctrl-c](bugs/slow-ctrl-c.md) |
+| a signal for such a process, if its handler leaves by `siglongjmp` | up to 100 stops for each change of the mask | [jumps-fill-home](bugs/jumps-fill-home.md) |
 
-- A replay of a race with an older thread [takes up to eight more tries](bug-replay-hidden-race.md#cost).
-- A process with many threads that all have signals coming [can take longer to halt](bug-late-unblocked-signal.md).
-- Hashing a large file [yields to the same user's other keepers](bug-starved-keeper.md), so a move or an `mmap` that needs it can be later.
-- On a home with many jobs, [two slow hosts delay a third sooner](bug-slow-calls-of-many-jobs.md).
-- A return for which other jobs can make no room [no longer waits for ever](bug-return-waits-in-vain.md), so on a home without swap the kernel may kill a process.
-- Protocol: [a grant](bug-slow-calls-of-many-jobs.md) has a new field. With the changes below, nodes exchange no work with `8e8a01f` or `a224000`.
+- A replay of a race with an older thread [takes up to eight more tries](bugs/replay-hidden-race.md#cost).
+- A process with many threads that all have signals coming [can take longer to halt](bugs/late-unblocked-signal.md).
+- Hashing a large file [yields to the same user's other keepers](bugs/starved-keeper.md), so a move or an `mmap` that needs it can be later.
+- On a home with many jobs, [two slow hosts delay a third sooner](bugs/slow-calls-of-many-jobs.md).
+- A return for which other jobs can make no room [no longer waits for ever](bugs/return-waits-in-vain.md), so on a home without swap the kernel may kill a process.
+- Protocol: [a grant](bugs/slow-calls-of-many-jobs.md) has a new field. With the changes below, nodes exchange no work with `8e8a01f` or `a224000`.
 
 For memory and placement:
-- A process that is held on a full home [does not act on a fourth request to end in a row](bug-requests-fill-home.md#cost) until there is room, if its handler only sets a flag. Nor does it run [what follows a repeated `siglongjmp`](bug-jumps-fill-home.md#cost).
-  Its other threads act on a request [up to 0.5 s late](bug-growing-sibling.md#cost).
-- A call of over 16 MB [brings its process home](bug-big-call-kills.md#cost) from a host that has less than three times that free.
-- A job whose cores at home use up its share [can lose its last core on a host](bug-unequal-shares.md).
-- Protocol: a runner's terms and [a replay's plan and progress](bug-replay-hidden-race.md#cost) have new fields, and [a call has a new outcome](bug-big-call-small-home.md#cost).
+- A process that is held on a full home [does not act on a fourth request to end in a row](bugs/requests-fill-home.md#cost) until there is room, if its handler only sets a flag. Nor does it run [what follows a repeated `siglongjmp`](bugs/jumps-fill-home.md#cost).
+  Its other threads act on a request [up to 0.5 s late](bugs/growing-sibling.md#cost).
+- A call of over 16 MB [brings its process home](bugs/big-call-kills.md#cost) from a host that has less than three times that free.
+- A job whose cores at home use up its share [can lose its last core on a host](bugs/unequal-shares.md).
+- Protocol: a runner's terms and [a replay's plan and progress](bugs/replay-hidden-race.md#cost) have new fields, and [a call has a new outcome](bugs/big-call-small-home.md#cost).
 
 For Ctrl-C and cut receipts:
-- Only a body that maps named semaphores [has its Ctrl-C delayed](bug-ctrl-c-behind-store.md#cost), so a handler finds one at another kind of lock more often than natively. That delay also [lasts until it has computed for 2 ms](bug-ctrl-c-hangs-pool.md#the-rest-of-those-hangs), within the same bound of 1.1 s.
-- The rest of a `recvmsg` without a control buffer [borrows 72 bytes of the stack](bug-resumed-receipt-header.md#cost), and asking one security module for a label [is a trip home](bug-label-size.md).
+- Only a body that maps named semaphores [has its Ctrl-C delayed](bugs/ctrl-c-behind-store.md#cost), so a handler finds one at another kind of lock more often than natively. That delay also [lasts until it has computed for 2 ms](bugs/ctrl-c-hangs-pool.md#the-rest-of-those-hangs), within the same bound of 1.1 s.
+- The rest of a `recvmsg` without a control buffer [borrows 72 bytes of the stack](bugs/resumed-receipt-header.md#cost), and asking one security module for a label [is a trip home](bugs/label-size.md).
 - Protocol: the answer to a ping has a new field.
 
-A move [can fail](bug-move-before-verdict.md) in the first half second after its destination is back from a fault of 4 s or more.
-After a loss, [a starved parent comes before other programs](bug-starved-keeper.md#cost) for up to 4 s, also before its host's owner. The protocol has the new order `Reaping` for that.
+A move [can fail](bugs/move-before-verdict.md) in the first half second after its destination is back from a fault of 4 s or more.
+After a loss, [a starved parent comes before other programs](bugs/starved-keeper.md#cost) for up to 4 s, also before its host's owner. The protocol has the new order `Reaping` for that.
 
 ### Links with a long round trip
-At most 1 MB [may wait unread on a link](bug-flooded-link.md). That costs nothing on a local network, and much on a distant one. These are single runs in the lab, with `--link 1gbit` and `--delay`, of 64 MB each: at a224000, and then with the limit.
+At most 1 MB [may wait unread on a link](bugs/flooded-link.md). That costs nothing on a local network, and much on a distant one. These are single runs in the lab, with `--link 1gbit` and `--delay`, of 64 MB each: at a224000, and then with the limit.
 
 | round trip | writes of 32 MB, MB/s | reads of 32 MB, MB/s | a file through the cache, MB/s | a mapped file, MB/s | a move, ms |
 |---|---|---|---|---|---|
@@ -202,15 +202,15 @@ For resumed calls and CPU time:
 
 | what | cost | for |
 |---|---|---|
-| `tcdrain` at home; any other `ioctl` | one or two stops; a few instructions of the filter | [drained-terminal](bug-drained-terminal.md) |
-| `close_range`, beside an unusual writable FUSE mount | two stops | [interruptible-range](bug-interruptible-range.md) |
-| each call of a process that took on a filter and then got a pidfd, and of its descendants | some 70 µs | [filtered-pidfd-wait](bug-filtered-pidfd-wait.md) |
-| a threaded process's close, sync or change of a name, beside such a mount | one to three more stops | [interruptible-among-threads](bug-interruptible-among-threads.md) |
-| a timed wait for an io_uring | two more reads of its memory | [ring-timeout](bug-ring-timeout.md) |
-| `getrandom` in a body with patched calls or a stale mapping | some twenty instructions of a filter | [random-into-stale](bug-random-into-stale.md) |
+| `tcdrain` at home; any other `ioctl` | one or two stops; a few instructions of the filter | [drained-terminal](bugs/drained-terminal.md) |
+| `close_range`, beside an unusual writable FUSE mount | two stops | [interruptible-range](bugs/interruptible-range.md) |
+| each call of a process that took on a filter and then got a pidfd, and of its descendants | some 70 µs | [filtered-pidfd-wait](bugs/filtered-pidfd-wait.md) |
+| a threaded process's close, sync or change of a name, beside such a mount | one to three more stops | [interruptible-among-threads](bugs/interruptible-among-threads.md) |
+| a timed wait for an io_uring | two more reads of its memory | [ring-timeout](bugs/ring-timeout.md) |
+| `getrandom` in a body with patched calls or a stale mapping | some twenty instructions of a filter | [random-into-stale](bugs/random-into-stale.md) |
 
-The protocol has changed too: [a body's last word](bug-killed-zombie-time.md) has its first thread's usage.
-On a home with a writable FUSE mount, [each exec takes one more stop](bug-interruptible-exec.md#cost). That changes a filter, and with it the protocol's digest. In a job with a subreaper, [a few more processes with a seccomp filter are followed](bug-filtered-parent-time.md#cost).
+The protocol has changed too: [a body's last word](bugs/killed-zombie-time.md) has its first thread's usage.
+On a home with a writable FUSE mount, [each exec takes one more stop](bugs/interruptible-exec.md#cost). That changes a filter, and with it the protocol's digest. In a job with a subreaper, [a few more processes with a seccomp filter are followed](bugs/filtered-parent-time.md#cost).
 
 ## From `6ea925e` to `94384eb`
 On a quiet virtual machine with 32 cores (AMD EPYC, Linux 6.18). The benchmark of `94384eb` drove both binaries in turn, three times, and the new one went first in the second round.

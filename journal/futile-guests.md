@@ -1,7 +1,7 @@
 # Guests that cost home more than they save it, and hosts that are slow
 
 ## Callers
-[Workers with three calls for each 0.2 ms of work](bug-callers-slower.md) were slower under roam than on their home alone. So was a Fortran program that updates a record that often:
+[Workers with three calls for each 0.2 ms of work](bugs/callers-slower.md) were slower under roam than on their home alone. So was a Fortran program that updates a record that often:
 the keeper used 28 s of CPU time for three guests whose work takes 8 s at home.
 
 The guests' own CPU time measures the steps that they make. So a program's guests are futile when most of them mostly wait, and the keeper uses 0.8 of what they do together (`job/futile.rs`).

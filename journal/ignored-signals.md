@@ -38,7 +38,7 @@ kernel to restart. The kernel looks at that code only if the thread still has it
    the mailbox has no handler behind it. The keeper stops the thread and puts it back at the call's exit. This costs nothing until it happens.
 3. **Transfers and sockets at home** cannot be told by their arguments. Each thread's next 256 calls are traced after a fork, a child's death or an ignored
    signal. The keeper itself causes SIGCHLD, by reaping, so it interrupts the parent's threads just before. That left the first signal from elsewhere after a
-   quiet spell, so a threaded process now has [a further filter](bug-resized-window.md) after all.
+   quiet spell, so a threaded process now has [a further filter](bugs/resized-window.md) after all.
 
 **At the exit stop** the keeper cannot know whether a signal will be there to take: looking in `/proc` is the same race again. Resuming the call at once starves the
 signal, and an interrupt traps before the signal is taken. So the thread is wound back to the call and resumed. If its next stop is the call's entry, there
@@ -74,7 +74,7 @@ be exact and spare programs with one thread, though not Node, Go and Java. It ha
   that had written a byte. We found this by reading, and have not seen it happen.
 - **A pidfd is readable before the child can be reaped**, since a traced zombie goes to its tracer first. A `waitid` on a pidfd now stops, and the keeper collects
   that child before it goes on. Stopping `waitpid` with `WNOHANG` too would cure the rest, but costs some 60 µs a call. Python's `multiprocessing` polls every
-  child at each start, which for 1,000 workers would come to half a minute. So [only a process that has had a pidfd](bug-pidfd-waitpid.md) stops there.
+  child at each start, which for 1,000 workers would come to half a minute. So [only a process that has had a pidfd](bugs/pidfd-waitpid.md) stops there.
 - **A birth that is never reported.** The log's "a thread ran into the stub's end" was a child that roam had made, for a deputy or a snapshot, just as the program killed
   the parent. A second later it was adopted as the program's, and ran on in the stub. No answer was wrong, but it held the dead process's pipes and locks until then.
   Such a child now finds its maker's ID in a register, and is killed as soon as that thread has died. The program written to show this, `kill_forkers`, found a worse

@@ -32,7 +32,7 @@ has to be logged.
   compare-and-swap both checks the entry and moves the position, for any number of threads.
 - **Reads are a real `pread`** on a sparse file in memory. Mapping the cache would have counted towards the program's resident memory and its
   limit of address space, and the kernel's copy fails on a bad pointer just as a native one does.
-- **Leaving the stub.** It saves what it changes in [a frame of its own](bug-tiny-stack.md). A thread that is stopped in it is put back before the `syscall`, or after it if
+- **Leaving the stub.** It saves what it changes in [a frame of its own](bugs/tiny-stack.md). A thread that is stopped in it is put back before the `syscall`, or after it if
   the swap has happened. That is done wherever a thread is parked, so no other code knows of patches.
 
 ## User and system time

@@ -7,7 +7,7 @@ None was shortened, except where the table says so.
 | command | cores | size | result |
 |---|---|---|---|
 | storm 3 alone, before parents that are away were lifted | 6 | 285 faults, 3,189 moves seen | **failed**: one late loss, by 3.2 s |
-| `make check-promises` | 6 | 1,192 faults, 16,635 moves seen, 20,467 processes | **failed**: `LossSeenInTime` broke 0, 0, 2 and 2 times in storms 1 to 4 ([starved-keeper](bug-starved-keeper.md#what-remains)), and `NoFalseDeath` once in storm 3 ([move-before-verdict](bug-move-before-verdict.md)). The balance run was clean |
+| `make check-promises` | 6 | 1,192 faults, 16,635 moves seen, 20,467 processes | **failed**: `LossSeenInTime` broke 0, 0, 2 and 2 times in storms 1 to 4 ([starved-keeper](bugs/starved-keeper.md#what-remains)), and `NoFalseDeath` once in storm 3 ([move-before-verdict](bugs/move-before-verdict.md)). The balance run was clean |
 
 Since that false death was mended, only storm 3 has been run again: once, at 00ad1f7 on six cores, with 285 faults and 3,436 moves seen. It broke no rule, and the slowest of 629 losses was seen after 9.5 s. The cause of the late losses is still there.
 
@@ -15,7 +15,7 @@ Since that false death was mended, only storm 3 has been run again: once, at 00a
 | command | cores | size | result |
 |---|---|---|---|
 | `make test-faults` | 4 | 54 tests, 29 minutes | all passed |
-| `make check-promises` | 6 | 1,193 faults, 13,942 moves seen, 18,807 processes | **failed**: `LossSeenInTime` broke 4, 1, 4 and 1 times in storms 1 to 4 ([starved-keeper](bug-starved-keeper.md)). No other rule broke, and the balance run was clean |
+| `make check-promises` | 6 | 1,193 faults, 13,942 moves seen, 18,807 processes | **failed**: `LossSeenInTime` broke 4, 1, 4 and 1 times in storms 1 to 4 ([starved-keeper](bugs/starved-keeper.md)). No other rule broke, and the balance run was clean |
 | `make check-recovery` | 6 | 1,717 faults, 6,282 moves seen, 9,770 processes | passed. 1,077 of 1,113 losses were recovered; 33 were a third loss, two found no disk for their memory, and one had lost both copies of its image |
 | `make check-saturation` | 4 | ten minutes of each kind, on four nodes | passed, and nothing was lost. The slowest signals took 22.7 and 9.7 s. In the crowding run the hosts were only 77 to 81% busy |
 | `make check-large` | | | not run: it wants 50 GB |
@@ -43,7 +43,7 @@ The failure was of `random_threads` under `--shuffle 10`, in its second batch of
 | under roam | no fourth handler, and `read = 128 value 0` instead |
 
 In that step (`queue_signals` in `random_signals.h`) a thread queues four signals for itself, unblocks them, blocks them again, and reads what is left from a `signalfd`. Linux runs all four handlers before the unblocking returns.
-Under roam the fourth was still pending when the thread blocked it again, so it was neither lost nor doubled, but late. The step has no race of its own, so the fault is roam's. It has since been [explained and fixed](bug-late-unblocked-signal.md).
+Under roam the fourth was still pending when the thread blocked it again, so it was neither lost nor doubled, but late. The step has no race of its own, so the fault is roam's. It has since been [explained and fixed](bugs/late-unblocked-signal.md).
 That sequence and the next were run again 53 times at fb53afe and 52 times at 6753109, without a difference.
 `FIRST_SEED=1799163268062163 SEQUENCES=15 make test ONLY=of_threads_leave_the_native_transcript_when_moved_by_the_clock` repeats the batch.
 

@@ -35,7 +35,7 @@ pushes signal frames on its stacks, and a move reads all of it.
 | Keep a whole image, and end the body | Home would need a new state, and replies that are on their way would have nowhere to land |
 | **Map the file privately over the pages** | The kernel serves every access, and home knows nothing of it |
 
-The guest can run like that only [under watch](bug-parent-on-disk.md), since `MADV_DONTNEED` would bring back old bytes instead of zeros, and `mremap` would grow a file. Mapping fresh memory in its place would not do either:
+The guest can run like that only [under watch](bugs/parent-on-disk.md), since `MADV_DONTNEED` would bring back old bytes instead of zeros, and `mremap` would grow a file. Mapping fresh memory in its place would not do either:
 it need not merge with its neighbour, and a later `mremap` across the seam fails. So each mapping keeps its first page, which is grown back with `mremap`.
 
 Each 16 MB is synced before its memory is given up. That reports a full or broken disk while the guest is still whole, and leaves no dirty pages for the owner to wait for.
@@ -44,7 +44,7 @@ Each 16 MB is synced before its memory is given up. That reports a full or broke
 Growers used to be held when the daemon said that home was short, up to 100 ms after a sample and a claim. A core fills huge pages at several gigabytes a second. The job now subtracts
 its own growth, and what is on its way home, from the last grant, and samples as often as that rest could be filled.
 
-Large allocations have since come to be [granted before they are used](bug-home-filled-at-once.md), which does not depend on a sample being in time.
+Large allocations have since come to be [granted before they are used](bugs/home-filled-at-once.md), which does not depend on a sample being in time.
 
 Sampling alone was not enough when twenty-four sleepers woke at one instant: one run in fifteen still lost a process. Nine shared home's core, so each began to grow at another time, and had
 the 12 ms until its first sample to do it in. Nine times that was more than home's margin. So a home that is short now also holds those that siblings show to be about to grow,

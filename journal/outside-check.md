@@ -105,7 +105,7 @@ Each run had six cores of its own, three runs side by side. Nothing was left out
 
 | run | what the record shows | cause |
 |---|---|---|
-| 9014 `--recover`, P16 | n4 shut down cleanly, was off from 8.5 s, and was back at 11.15 s. n3 crashed at 8.7 s. Six of n3's processes, of both homes, were given up at 11.8 to 12.0 s, and within 0.4 s were on record as lost on n4 too, "the link to n4 broke". One of them ended by SIGPWR at its second real loss, as "lost 3 times" | **open**, without a case, and not tried on 6ea925e. By the record alone: their replays went to a link to n4's earlier boot, which was not yet known to be dead. [replay-on-dead-link](bug-replay-on-dead-link.md) covers only a link that is known to have ended. The judge found no wrong answer |
+| 9014 `--recover`, P16 | n4 shut down cleanly, was off from 8.5 s, and was back at 11.15 s. n3 crashed at 8.7 s. Six of n3's processes, of both homes, were given up at 11.8 to 12.0 s, and within 0.4 s were on record as lost on n4 too, "the link to n4 broke". One of them ended by SIGPWR at its second real loss, as "lost 3 times" | **open**, without a case, and not tried on 6ea925e. By the record alone: their replays went to a link to n4's earlier boot, which was not yet known to be dead. [replay-on-dead-link](bugs/replay-on-dead-link.md) covers only a link that is known to have ended. The judge found no wrong answer |
 | 9014 `--recover`, P5 | 48 processes of one job outlived the kill of their keeper. They went on moving and ended with their own statuses, and no process got SIGKILL | most likely a flaw of the check. `run` reads the keeper's PID from a file that `user.py` emptied and rewrote at each look; a crash left another job's empty. That file is now replaced by a rename. No rule was changed, and nobody else has checked that change |
 
 ### What was added to the check
@@ -138,7 +138,7 @@ These are not counted in the list, but for V10. None of the 16 runs drew an outa
 V10 and V11 of `commands` also held at ca26590.
 
 ## At ce3c95d
-This followed the last fix, [stopped-replay](bug-stopped-replay.md). The seeds are new, so 8054, which showed that bug, is not among them. Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated.
+This followed the last fix, [stopped-replay](bugs/stopped-replay.md). The seeds are new, so 8054, which showed that bug, is not among them. Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated.
 In all: 16 runs, 390 faults, 3,463 processes, 2,684 moves seen. The last column names rows of the list.
 
 | seed | faults | processes | moves | lost | recovered | cores busy | broken |
@@ -164,7 +164,7 @@ In all: 16 runs, 390 faults, 3,463 processes, 2,684 moves seen. The last column 
 
 | run | what the record shows | cause |
 |---|---|---|
-| 8062 `--recover` | a process on n3 logged at 23.59 s the step in which it calls `posix_spawn`, and never logged that child's birth. n3 crashed at 24.17 s. The process's user sent it SIGKILL at 25.81 s, and its parent saw that status at 30.82 s. At 31.15 s a loss was recorded under its PID: "it could not be recovered: its parent has ended" | **open** ([vfork-orphan-lost](bug-vfork-orphan-lost.md)), and no fix has been tried. By reading, what was lost is the child, which still ran in [its dead parent's body](bug-killed-in-fork.md#attacks). `leave_body` rules out the recovery of such a body, and did so before the last fix. recovery.md does not list that kind, so V1 is broken. The judge found no wrong answer |
+| 8062 `--recover` | a process on n3 logged at 23.59 s the step in which it calls `posix_spawn`, and never logged that child's birth. n3 crashed at 24.17 s. The process's user sent it SIGKILL at 25.81 s, and its parent saw that status at 30.82 s. At 31.15 s a loss was recorded under its PID: "it could not be recovered: its parent has ended" | **open** ([vfork-orphan-lost](bugs/vfork-orphan-lost.md)), and no fix has been tried. By reading, what was lost is the child, which still ran in [its dead parent's body](bugs/killed-in-fork.md#attacks). `leave_body` rules out the recovery of such a body, and did so before the last fix. recovery.md does not list that kind, so V1 is broken. The judge found no wrong answer |
 
 ## At ce0054c
 Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 391 faults, 3,673 processes, 1,942 moves seen. The last column names rows of the list.
@@ -192,7 +192,7 @@ Each run had five cores of its own, so that each node had 0.75 of one. Nothing w
 
 | run | what the record shows | cause |
 |---|---|---|
-| 8054 `--recover` | a process was being replayed on a host that was cut off at 34.40 s. It was sent SIGSTOP at 34.54 s, and its parent saw the stop 3 ms later. The replay computed for another 1.3 s. It wrote nothing meanwhile, and the process later ended rightly | **new**, and mended in ce3c95d: [stopped-replay](bug-stopped-replay.md). `await_obedience` did not wait for the host of a replay, so the fix of [stop-seen-early](bug-stop-seen-early.md) did not cover one. That broke V6 too, which the judge does not count in these runs |
+| 8054 `--recover` | a process was being replayed on a host that was cut off at 34.40 s. It was sent SIGSTOP at 34.54 s, and its parent saw the stop 3 ms later. The replay computed for another 1.3 s. It wrote nothing meanwhile, and the process later ended rightly | **new**, and mended in ce3c95d: [stopped-replay](bugs/stopped-replay.md). `await_obedience` did not wait for the host of a replay, so the fix of [stop-seen-early](bugs/stop-seen-early.md) did not cover one. That broke V6 too, which the judge does not count in these runs |
 | 8050 `--recover` | a process lost n5 at 50.07 s, and its replay was lost on n4 at 50.29 s, "with no fault there". But n4 was paused from 47.70 to 50.22 s, and its runners were sent SIGKILL at 48.52 s. The process was recovered, and ended rightly | most likely a flaw of the judge. Under cgroup v1 a frozen process dies only when it is thawed, so the link could not break before 50.22 s. The judge dates the kill from its sending, and discards it as older than the process's last run elsewhere. The judge was not changed |
 
 That second recovery took 15.1 s, which breaks no row. Home's daemon was killed 0.6 s into it, and 15 s is how long a keeper waits for the daemon to answer a request for room. So such a request was probably lost.
@@ -234,9 +234,9 @@ Each run had five cores of its own, so that each node had 0.75 of one. Nothing w
 
 `commands`: all 32 held.
 
-In 8006 `--recover` a handler ran 3.7 s after its signal was sent, behind a backlog of others. That is **new and open:** [queued-in-crowd](bug-queued-in-crowd.md).
+In 8006 `--recover` a handler ran 3.7 s after its signal was sent, behind a backlog of others. That is **new and open:** [queued-in-crowd](bugs/queued-in-crowd.md).
 
-Four further packed seeds were run once each, to look for [the kills on a packed home](bug-packed-home-kills.md). They do not count in the list.
+Four further packed seeds were run once each, to look for [the kills on a packed home](bugs/packed-home-kills.md). They do not count in the list.
 
 | seed | faults | processes | moves | lost | recovered | cores busy | broken |
 |---|---|---|---|---|---|---|---|
@@ -251,7 +251,7 @@ Three rows that had never been tried in full were tried once each.
 |---|---|
 | B18 | one job forked 2,000 processes, 20 of 800 MB and the rest of 50 MB, on eight nodes of 1,500 MB. Two hosts crashed meanwhile. Three processes there ended by SIGPWR, and 1,997 ended rightly and wrote their line once, in 88 s with 1,740 moves. Larger clusters were not tried |
 | M2 | with a script in place of logind, and no other host, guests stopped 10 s after the owner came to the keyboard and were back 7 s after he left. A larger reserve took them from 602 to 301 MB in 4 s. All ended rightly |
-| C1 | **broken** twice. Some 330 calls were each made up to 1,200 times, with random descriptors, numbers and pointers, good and bad: 392,000 calls, natively and under `--on`. For half of them the memory was compared too, and they were also made under `--recover`. Most failed, as they were meant to. Calls whose results name or depend on PIDs, times, inodes or devices differed and could not be judged, and `landlock_restrict_self` showed the documented `no_new_privs`. That left [label-size](bug-label-size.md), which is mended, and [empty-signal-stack](bug-empty-signal-stack.md), which is open |
+| C1 | **broken** twice. Some 330 calls were each made up to 1,200 times, with random descriptors, numbers and pointers, good and bad: 392,000 calls, natively and under `--on`. For half of them the memory was compared too, and they were also made under `--recover`. Most failed, as they were meant to. Calls whose results name or depend on PIDs, times, inodes or devices differed and could not be judged, and `landlock_restrict_self` showed the documented `no_new_privs`. That left [label-size](bugs/label-size.md), which is mended, and [empty-signal-stack](bugs/empty-signal-stack.md), which is open |
 
 **Real programs.** 34 scripts were run on three nodes, and their output compared with a native run's: R's `parallel` and profiler; Python's pools, asyncio, shared memory, SQLite, joblib, h5py, pandas, Dask and a Jupyter kernel;
 Fortran, C++ with LTO, gprof, gcov and valgrind; MPI, Java, Node.js, Perl, Ruby, LuaJIT, Go, SBCL and Erlang; git, CMake, rsync, archives and GNU parallel; tmux, job control, `timeout` and `ulimit`; user namespaces; and rebuilding a program while it runs.
@@ -291,14 +291,14 @@ Each run had five cores of its own, so that each node had 0.75 of one. Nothing w
 
 In 7007 `--recover` the kernel killed a held worker at a home of 1,200 MB, after 12.7 s. Most of that memory was one job's: workers that had been held for memory since 3.3 s, and whose moves to a node that was cut off had failed;
 a snapshot of 235 MB; and a guest of 244 MB that had come home for a `clone` at 12.0 s. At 12.3 s two more of its workers began to run and grow, and at 12.6 s the first worker of another job touched 150 MB that its parent had reserved.
-It is an instance of [the kills on a packed home](bug-packed-home-kills.md).
+It is an instance of [the kills on a packed home](bugs/packed-home-kills.md).
 
 Fourteen rows that the check does not reach were tried once each with scripts of their own. Two scripts, for L2 and S8, failed by flaws of their own, and were corrected and run again.
 
 | row | trial |
 |---|---|
 | B15 | 40 homes had three workers each, and four nodes fell idle together. Each had work within 1 s and got one process, and none left again in 45 s. That is an eighth of the brief's herd |
-| B16 | **broken:** a job of many calls took 1.7 times as long as on its home alone ([callers-slower](bug-callers-slower.md)) |
+| B16 | **broken:** a job of many calls took 1.7 times as long as on its home alone ([callers-slower](bugs/callers-slower.md)) |
 | B18 | 500 processes of 50 MB ended rightly on eight nodes of 1 GB, with 433 moves. Larger jobs and clusters were not tried |
 | P8 | two bodies stood still from 10 s after their home's crash, and were gone 1 s after it was back |
 | L2 | eight workers of 250 MB on three nodes of 600 MB, and four with both hosts drained, ended rightly. Nobody was killed, and `roam why` gave the lack of memory as a reason |
@@ -337,7 +337,7 @@ Each run had six cores of its own, so that each node had 0.9 of one. Nothing was
 
 | run | what the record shows | cause |
 |---|---|---|
-| 5009 `--recover` | a process with one thread lost its host just after it had reaped its child. Three replays all differed at that `wait4`, and it ended by SIGPWR | **new and open:** [replay-stale-output](bug-replay-stale-output.md). ae7be01 has it too |
+| 5009 `--recover` | a process with one thread lost its host just after it had reaped its child. Three replays all differed at that `wait4`, and it ended by SIGPWR | **new and open:** [replay-stale-output](bugs/replay-stale-output.md). ae7be01 has it too |
 | 5015 `--recover` | the kernel killed six processes at two homes of 1,200 MB: three from 18.4 to 19.7 s, one at 22.5 s, and two at 55.3 and 57.3 s. It first killed runners there, which cost no guest. Each time a guest of some 200 MB was being copied home, and two of the six were such guests. Meanwhile other workers grew, by touching memory that their parent had reserved or that they shared with it | **open**. By its likeness it is the known `unseen-growth` beside a return home, as in seed 4007 below. The record does not show what the keepers had granted. Natively the jobs would not have fitted in their homes |
 
 To learn whether the fixes since ae7be01 had caused those kills, 16 further packed seeds were run with `--recover`, once each, with the two programs side by side. They do not count in the list.
@@ -349,7 +349,7 @@ To learn whether the fixes since ae7be01 had caused those kills, 16 further pack
 
 The first breach of each run was a kill on one of the two homes, in 5127 that of a guest. These records were not read further. So the bug is older than those fixes, but **they may have made it more frequent**:
 five runs in eight against two in eight. Chance alone gives such a difference about one time in six, and the seeds differ. No commit has been singled out. Those that changed the granting of memory are 0e69801, fcd5773, 7c291ba, 41c4312 and 55707cf.
-Further runs with equal seeds [confirmed the rise, and narrowed it down](bug-packed-home-kills.md).
+Further runs with equal seeds [confirmed the rise, and narrowed it down](bugs/packed-home-kills.md).
 
 ## At ae7be01
 Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 416 faults, 3,687 processes, 2,828 moves seen. The last column names rows of the list.
@@ -409,7 +409,7 @@ Each run had six cores of its own, so that each node had 0.9 of one. Nothing was
 
 | run | what the record shows | cause |
 |---|---|---|
-| 4002 and 4006 | a newborn that had been held waited for ever for its CPU timer's signal, once in each | **new**, and mended: [held-cpu-timer](bug-held-cpu-timer.md) |
+| 4002 and 4006 | a newborn that had been held waited for ever for its CPU timer's signal, once in each | **new**, and mended: [held-cpu-timer](bugs/held-cpu-timer.md) |
 | 4007 | the kernel killed a held process at home, 3 s after the start. Two jobs had grown there at once by touching memory that they had reserved, a guest of 193 MB had to come home, and a held process ran for each of its signals | **open**, and without a case of its own. It is an instance of a known issue: such growth at home is seen only by samples. Natively the two jobs would have needed twice home's memory |
 | 4003 `--recover` | a job outlived the killing of its keeper | a flaw of the recorder. It reads the keeper's PID from a file that the job's user keeps rewriting, and does not check its `kill`. The user's log has a rewrite within the 18 ms of that `kill`, and the keeper went on to move the job's processes and to record its end |
 
@@ -466,7 +466,7 @@ They were run once without roam. One check failed there, on the ticks in a `SIGC
 | 2008 small `--recover` | 24 | 154 | 383 | 3 | 12 | 77% | B6, B11, R3, V1, V3, C4, C5 |
 
 ## Each breach at a00c126 and 8d70a82
-The known bugs are told from the records, by their likeness to a case. Whether a case is still open is in [the index](bugs.md).
+The known bugs are told from the records, by their likeness to a case. Whether a case is still open is in [the index](bugs/README.md).
 
 | | run | what the record shows | bug |
 |---|---|---|---|
@@ -502,7 +502,7 @@ Five runs were made on four cores, so that each node had 0.6 of one. None was re
 | 3003 tight | 8 | 79 | 65% | nothing |
 | 3004 mixed `--recover` | 15 | 125 | 82% | nothing |
 
-In 3002 a replay was given to a link that had broken seconds before, and was lost with it. That is mended: [replay-on-dead-link](bug-replay-on-dead-link.md).
+In 3002 a replay was given to a link that had broken seconds before, and was lost with it. That is mended: [replay-on-dead-link](bugs/replay-on-dead-link.md).
 The process would probably have ended all the same, since both copies of its image had been lost too.
 
 In 3000 the three signals waited out a stall that was not of one node. Between 4.0 and 8.6 s all four jobs, of two homes, stood still for seconds, at home and away, and went on at the same instants, 6.55 and 8.55 s.

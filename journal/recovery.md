@@ -39,7 +39,7 @@ When a holder is lost, a new image is taken instead of copying the old one again
 ## A paused host
 A host that wakes from a pause would let its bodies run beside the recovered ones until its runner looks at the lease. A timer in each thread of each body would need two more calls
 through the sandbox's filter, and a stop each second. Instead the runner has one timer on `CLOCK_BOOTTIME`, which kills it if its bodies are still running 1.5 s after the lease's end. That is half a second before home can replay them.
-That let bodies run for the moment that their runner takes to die, so each [now has a timer too](bug-body-beside-replay.md).
+That let bodies run for the moment that their runner takes to die, so each [now has a timer too](bugs/body-beside-replay.md).
 
 ## What testing found
 A build for tests lets bodies die at random calls, before and after the log is sent. Shell scripts, `make` with gcc, Python and a pool's workers give their native results through hundreds of such losses.

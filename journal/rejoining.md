@@ -30,7 +30,7 @@ Home cannot tell a cut from a crash, and a single lost host must still be replay
 - Waiting for as long as the replay would take was considered, since that is at most twice the best choice. It would replay processes that mostly sleep in every outage, and it decides for each process where a link is shared. Not built.
 
 ## A paused host
-Its runner used to be killed by a timer, so that it could not release a body that had been [replayed meanwhile](bug-body-beside-replay.md). That also killed the bodies that home waits for, so it is gone.
+Its runner used to be killed by a timer, so that it could not release a body that had been [replayed meanwhile](bugs/body-beside-replay.md). That also killed the bodies that home waits for, so it is gone.
 Each body's own timer still stops it. The runner now looks at that timer just before it lets a thread go. If the timer expires after the look, the kernel has a trap pending for the thread, which stops again at once.
 
 ## Figures

@@ -37,7 +37,7 @@ A crash of a third node at the very moment when a process vanishes from the scan
 | `security::neighbours` | A move that is refused for lack of memory is no longer tried again |
 | `programs/threads/killing_threads.c` | The fatal signal also comes by `sigqueue` and by `tgkill` |
 | `programs/time/cpu_timers.c` | Timers of 1 ms follow each other for 2 s, and each must fire once. It had three timers in all. It was not tried against the old bug |
-| `random_calls::of_events_` | New. The random programs set no CPU timer, shortened no mapped file, used no pidfd, and had only the first thread take a process's signal. `random_events` draws all these, and found [one bug](bug-cpu-timer-sender.md). After its fix, 300 s of `make check-random` on four cores found no difference in 2,943 sequences, 387 of them of this program |
+| `random_calls::of_events_` | New. The random programs set no CPU timer, shortened no mapped file, used no pidfd, and had only the first thread take a process's signal. `random_events` draws all these, and found [one bug](bugs/cpu-timer-sender.md). After its fix, 300 s of `make check-random` on four cores found no difference in 2,943 sequences, 387 of them of this program |
 
 `programs/processes/polled_children.c` had been given the other kinds of wait already. `security::guests::a_guest_that_takes_all_memory_in_one_call_dies_alone` asserts a kill
 that promise 4 forbids for an honest guest; that belongs to the bug `populate-kills`, and is left to its fix.

@@ -2,7 +2,7 @@
 //!
 //! All else in placement guesses which processes can wait, and the others may be waiting for any that does. So this asks
 //! nothing about what a process is for. In its turn it keeps its place in the queue for a core, and is listed as held. One
-//! that falls asleep costs nothing, so its turn lasts until it has used it (journal/bug-stalled-pool.md).
+//! that falls asleep costs nothing, so its turn lasts until it has used it (journal/bugs/stalled-pool.md).
 
 use std::cmp::Reverse;
 use std::time::Duration;

@@ -5,7 +5,7 @@
 //! lock. So the signal is put aside, and the process runs until it computes or waits for something. Then it gets the signal.
 //!
 //! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
-//! (journal/bug-signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
+//! (journal/bugs/signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
 
 use std::collections::VecDeque;
 use std::io;

@@ -21,7 +21,7 @@ use crate::trace::views::{is_read, shows_counters};
 use crate::trace::{details, signalfd};
 
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
-/// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bug-wide-pool-exit.md).
+/// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bugs/wide-pool-exit.md).
 const LOOKS: (usize, usize) = (1 << 16, 32);
 
 #[derive(Clone, Copy, Default)]

@@ -2,12 +2,12 @@
 //!
 //! A signal ends a hold, and the process grows until the next sample shows that. A periodic timer would so fill home's last
 //! memory. So for a signal that has just woken the process, only the handler runs. Placement is not told of that, and goes
-//! on counting how long the process has waited (journal/bug-packed-home-kills.md).
+//! on counting how long the process has waited (journal/bugs/packed-home-kills.md).
 //!
 //! A handler that grows would still fill it, bit by bit. So once one has, its signal waits until home has room.
 //!
 //! A sample may also come before the main loop has seen a flag that the handler has set. So after a request to end, the
-//! process runs until it has taken some memory, however slow the machine is (journal/bug-slow-ctrl-c.md).
+//! process runs until it has taken some memory, however slow the machine is (journal/bugs/slow-ctrl-c.md).
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,19 +1,0 @@
-# A SIGSEGV handler without room was started again and again
-
-## How it showed
-The process never ended.
-
-## Cause
-The same as that of [overflow-hangs](bug-overflow-hangs.md).
-
-## Fix
-The same.
-
-## Test
-`tests/programs/regressions/overflowed-stack.c`.
-
-## Cost
-None of its own.
-
-## Attacks
-See [overflow-hangs](bug-overflow-hangs.md).

@@ -1,0 +1,414 @@
+# Bugs that have been worked on
+
+Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are listed in the [README](../../README.md#known-issues).
+[The outside check](../outside-check.md) and [the cost of the fixes](../cost-of-fixes.md) have files of their own.
+
+## By cause
+Many were mended together, or shown to have no cure. The files of single bugs below tell of the time before.
+
+| cause | what it was |
+|---|---|
+| [bare-sigcont](../cause-bare-sigcont.md) | What hidden masks had left |
+| [changes-without-events](../cause-changes-without-events.md) | Mapped files changed without an event |
+| [cpu-lists-by-name](../cause-cpu-lists-by-name.md) | Under `--cpus`, lists of CPUs were known by the path that a program gave |
+| [debt-by-the-clock](../cause-debt-by-the-clock.md) | A held process's debt ran out by the clock |
+| [delayed-interrupts](../cause-delayed-interrupts.md) | A delayed SIGINT was overtaken through shared memory |
+| [fatal-signals-wait-for-the-tracer](../cause-fatal-signals-wait-for-the-tracer.md) | A fatal signal waits for the tracer |
+| [guard-regions](../cause-guard-regions.md) | Guard regions kept every threaded process at home |
+| [inner-flags](../cause-inner-flags.md) | An inner `roam run` dropped its flags |
+| [large-calls-copied-whole](../cause-large-calls-copied-whole.md) | A runner copied large calls in one go, and was silent meanwhile |
+| [late-timer-signals](../cause-late-timer-signals.md) | CPU timers and the time that home's kernel lacks |
+| [lease-for-writers](../cause-lease-for-writers.md) | The look for writers took a lease |
+| [limits-of-two-kernels](../cause-limits-of-two-kernels.md) | A guest's memory is under its host's kernel, and its limits under home's |
+| [orphans-of-vfork](../cause-orphans-of-vfork.md) | An orphan of `vfork` has no body of its own |
+| [owner-outruns-disk](../cause-owner-outruns-disk.md) | An owner who outruns the disk: either he waits or a guest dies |
+| [planted-links](../cause-planted-links.md) | A confined job's links are followed with its user's rights |
+| [readable-patches](../cause-readable-patches.md) | Patches in the C library could be read |
+| [relayed-terminal](../cause-relayed-terminal.md) | A confined job's terminal and input are not quite its user's |
+| [replay-never-begun](../cause-replay-never-begun.md) | A replay that never began counted as a loss |
+| [replays-share-cores](../cause-replays-share-cores.md) | Replays shared their cores with newborns, and with each other |
+| [rings-read-unseen](../cause-rings-read-unseen.md) | Why a ring's read of `/proc/PID/stat` is not amended |
+| [roams-own-children](../cause-roams-own-children.md) | Tasks that only roam has made could be noticed |
+| [signal-storm-away](../cause-signal-storm-away.md) | A guest could get on under fast signals only by coming home |
+| [silence-taken-for-death](../cause-silence-taken-for-death.md) | An outage of home's was taken for the death of every host |
+| [silent-keeper-in-ps](../cause-silent-keeper-in-ps.md) | `roam ps` dropped a job whose keeper did not answer |
+| [states-and-queues](../cause-states-and-queues.md) | A move or a hold showed in a thread's state, and in the kernel's queues |
+| [stored-stack-flags](../cause-stored-stack-flags.md) | A `sigaltstack` of all zeros still differs after a move |
+| [time-that-home-lacks](../cause-time-that-home-lacks.md) | Two readings of CPU time that cannot be made whole |
+| [unbraked-growth](../cause-unbraked-growth.md) | Nothing but a sample stopped a process that was growing |
+| [unseen-senders](../cause-unseen-senders.md) | A tracer does not see a signal being sent |
+| [unseen-wake](../cause-unseen-wake.md) | A replay did not know when a thread woke |
+| [vain-wakes](../cause-vain-wakes.md) | Calls that tracing woke in vain |
+| [zombies-through-the-tracer](../cause-zombies-through-the-tracer.md) | Births and deaths passed through the tracer |
+
+## One by one
+| bug | what it was |
+|---|---|
+| [adopted-zombie-time](adopted-zombie-time.md) | A subreaper was not told of the time that an adopted zombie had spent away |
+| [after-one-giant](after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
+| [aimed-from-outside](aimed-from-outside.md) | A signal for one thread goes to the first, if its sender is outside the job |
+| [aimed-signals](aimed-signals.md) | A signal for one thread went to the first |
+| [asan-confined](asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
+| [asan-loses-output](asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
+| [attach-in-return](attach-in-return.md) | Pages on their way home landed in a System V segment |
+| [big-call-kills](big-call-kills.md) | A large write or read killed a guest on a host with little free memory |
+| [big-call-small-home](big-call-small-home.md) | A guest that was larger than its home was killed for a call that its host could have carried |
+| [big-reads](big-reads.md) | Large calls filled home's memory |
+| [big-reads-fill-home](big-reads-fill-home.md) | Processes that came home for a large read were killed there |
+| [big-results](big-results.md) | Blocked writes filled home's memory |
+| [blocked-but-killed](blocked-but-killed.md) | A process died of a signal that it had blocked |
+| [blocked-runner](blocked-runner.md) | A guest that kept blocking its runner took the owner's core |
+| [blocked-writes-fill-home](blocked-writes-fill-home.md) | Blocked writes together filled a home |
+| [body-beside-replay](body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
+| [borrowed-for-receipt](borrowed-for-receipt.md) | A resumed `recvmmsg` or `recvmsg` borrows bytes below the stack |
+| [borrowed-stack](borrowed-stack.md) | A resumed call borrowed bytes below the stack |
+| [busy-writers](busy-writers.md) | Threads that kept writing starved their younger siblings |
+| [byte-shifter-test](byte-shifter-test.md) | A test forbade a move that roam has to make |
+| [cache-in-memory](cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
+| [cached-input-kills](cached-input-kills.md) | Runners' file caches filled a host |
+| [callers-slower](callers-slower.md) | Workers that make many calls are sent away, and their job is slower than at home |
+| [callers-stop-moves](callers-stop-moves.md) | Home was called saturated while its keeper was nearly idle |
+| [cancelled-cpu-timer](cancelled-cpu-timer.md) | A CPU timer's signal came after the timer was cancelled |
+| [cancelled-line](cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
+| [chains-never-start](chains-never-start.md) | Processes were held for ever while a script looked at their progress |
+| [child-signal-thread](child-signal-thread.md) | SIGCHLD went to an idle thread |
+| [closed-as-read-wakes](closed-as-read-wakes.md) | A read takes another file's bytes if its descriptor is replaced as it wakes |
+| [closed-as-write-wakes](closed-as-write-wakes.md) | A small write went to another pipe if its descriptor was replaced as it woke |
+| [closed-in-accept](closed-in-accept.md) | A resumed `accept` or `recvmsg` looks its descriptor up again |
+| [closed-in-read](closed-in-read.md) | A resumed read looked its descriptor up again |
+| [closed-in-write](closed-in-write.md) | A blocked write came up short if another thread closed its descriptor |
+| [confined-background-modes](confined-background-modes.md) | A background command of a confined shell is not stopped for setting the modes |
+| [confined-in-tmp](confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
+| [confined-input-pipe](confined-input-pipe.md) | A confined job could write to its input |
+| [confined-job-control](confined-job-control.md) | A shell inside a confined job had no job control |
+| [confined-outsiders](confined-outsiders.md) | A confined job had a hold on its user's other processes |
+| [confined-plain-bytes](confined-plain-bytes.md) | A confined job's characters with the byte 0x9a are shown as `?` |
+| [confined-type-ahead](confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
+| [continued-twice](continued-twice.md) | A process that was stopped just after a SIGCONT ran on |
+| [copied-cpuinfo](copied-cpuinfo.md) | `cp /proc/cpuinfo` failed under `--cpus` |
+| [copied-library](copied-library.md) | A program that reads code of the C library finds a patch there |
+| [copied-up-map](copied-up-map.md) | On overlayfs, a mapping switched to the file's new copy |
+| [copy-within-file](copy-within-file.md) | A copy within one file comes up short at an ignored signal or a move |
+| [covered-mapping](covered-mapping.md) | Private memory that was mapped over a file left it mapped at home |
+| [cpu-deadline-late](cpu-deadline-late.md) | A deadline on a CPU clock was late by the time spent away |
+| [cpu-timer-sender](cpu-timer-sender.md) | The signal of a CPU timer seemed to come from another process |
+| [cpu-timer-twice](cpu-timer-twice.md) | A one-shot CPU timer fired twice |
+| [crash-floods-link](crash-floods-link.md) | A host's crash filled its home's link |
+| [crossed-failed-frame](crossed-failed-frame.md) | The SIGSEGV for a frame without room was lost |
+| [crowded-arrival](crowded-arrival.md) | A guest was killed on its host while a sibling arrived |
+| [ctrl-c-behind-semaphore](ctrl-c-behind-semaphore.md) | A Ctrl-C can be overtaken by a post to a named semaphore |
+| [ctrl-c-behind-store](ctrl-c-behind-store.md) | A delayed SIGINT was overtaken by its sender's later stores |
+| [ctrl-c-beside-lock](ctrl-c-beside-lock.md) | A Ctrl-C can be overtaken by a store, in a process that uses named semaphores |
+| [ctrl-c-busy-lock](ctrl-c-busy-lock.md) | Ctrl-C finds a worker at a lock that it uses without a pause |
+| [ctrl-c-hangs-pool](ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
+| [ctrl-c-lost](ctrl-c-lost.md) | Held Python workers did not hear Ctrl-C |
+| [ctrl-c-miscounted](ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
+| [ctrl-c-overtaken](ctrl-c-overtaken.md) | A delayed SIGINT was overtaken by its sender's later writes |
+| [ctrl-c-under-lock](ctrl-c-under-lock.md) | Ctrl-C came with an access under a lock, which then stayed taken |
+| [cut-source-set-up](cut-source-set-up.md) | The fault matrix failed while it was setting up |
+| [deleted-scratch](deleted-scratch.md) | The keeper held every mapped file until the job ended |
+| [drained-terminal](drained-terminal.md) | An ignored signal made `tcdrain` fail |
+| [dropped-from-below](dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
+| [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
+| [endless-cpu-timer](endless-cpu-timer.md) | A CPU timer that was set to the longest time expired at a move |
+| [endless-reserver](endless-reserver.md) | A job that keeps reserving home's memory holds another's large processes |
+| [endless-start](endless-start.md) | Workers that read as they compute were taken to be starting for ever |
+| [exec-adds-time](exec-adds-time.md) | User and system time exceeded the CPU clock after an exec away |
+| [exec-after-suspend](exec-after-suspend.md) | Time ran backward across an `exec` after home had been suspended |
+| [exec-cpu-clock](exec-cpu-clock.md) | CPU clocks fell at an `exec` away |
+| [exec-cpu-timer](exec-cpu-timer.md) | CPU timers were lost in an exec |
+| [exec-in-map](exec-in-map.md) | An exec was killed because another thread had just mapped a file |
+| [exec-takes-registers](exec-takes-registers.md) | A set-uid program got the registers of the thread that it replaced |
+| [exit-in-move-time](exit-in-move-time.md) | `wait4` left out the time away of a child that ended in a move |
+| [exit-signal](exit-signal.md) | A threaded child with an unusual exit signal killed its whole job |
+| [exit-signal-kills](exit-signal-kills.md) | A child's exit signal could end its keeper |
+| [false-137](false-137.md) | A job that ended on a full disk was later listed as killed |
+| [family-on-disk](family-on-disk.md) | A family that has been on the disk may no longer fit anywhere |
+| [fast-owner](fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
+| [filtered-parent-time](filtered-parent-time.md) | A subreaper was not told of the time away of a zombie whose parent had a seccomp filter |
+| [filtered-pidfd-wait](filtered-pidfd-wait.md) | `waitpid` found nothing after a pidfd was readable, in a parent with a seccomp filter of its own |
+| [filtered-reader](filtered-reader.md) | A reader with a seccomp filter of its own missed the CPU time used away |
+| [first-departure](first-departure.md) | A job's first move cut short the waits of its other processes |
+| [first-zombie-time](first-zombie-time.md) | The `stat` of a zombie whose parent is outside the job lacked the time away |
+| [flooded-link](flooded-link.md) | A healthy host was taken for silent while its link was flooded |
+| [fork-after-kill](fork-after-kill.md) | A child outlived a signal to its group |
+| [fork-on-disk](fork-on-disk.md) | A guest on the disk stood still at a fork |
+| [forked-again](forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
+| [full-beside-spinner](full-beside-spinner.md) | A process that filled its home was held for as long as a sibling computed |
+| [full-disk-host](full-disk-host.md) | A host that failed every move was chosen for ever |
+| [granted-core-idle](granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
+| [growers-wait](growers-wait.md) | Held processes that would grow got next to no turns |
+| [growing-sibling](growing-sibling.md) | A held program did not act on SIGTERM while another of its threads was growing |
+| [grown-in-return](grown-in-return.md) | A guest that had just grown overfilled its home when it returned |
+| [growth-in-move](growth-in-move.md) | A process that grew during its move got a sibling killed |
+| [guarded-signal-stack](guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
+| [guests-arguments](guests-arguments.md) | A host's users could read guests' command lines |
+| [handler-after-ignored](handler-after-ignored.md) | An ignored signal can reach a handler that is set just after it was sent |
+| [handler-in-vdso](handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
+| [hashing-test](hashing-test.md) | A test of hashing keepers no longer made them hash |
+| [held-cpu-timer](held-cpu-timer.md) | A process that had been held never handled its CPU timer's signal |
+| [held-for-a-dead-host](held-for-a-dead-host.md) | A held process that was to go to a dead host could not be woken |
+| [held-outruns-kill](held-outruns-kill.md) | A held process with threads outran a fatal signal |
+| [held-parent-set-up](held-parent-set-up.md) | A test of held parents waited in vain for parents to be held |
+| [held-state-lock](held-state-lock.md) | Any user could keep the daemon from starting |
+| [held-with-filter](held-with-filter.md) | A program's own seccomp filter killed it when it was held |
+| [home-filled-at-once](home-filled-at-once.md) | Processes that fill their home at one instant were killed |
+| [host-disk-stall](host-disk-stall.md) | A stalled disk on a healthy host cost a job all its guests there |
+| [hung-child-ring](hung-child-ring.md) | A parent that waits through an io_uring is told of SIGKILL |
+| [hung-disk-loss](hung-disk-loss.md) | A loss during a read from a stalled disk was SIGKILL |
+| [hung-disk-signal](hung-disk-signal.md) | A fatal signal waited for a hung local disk |
+| [hung-first-process](hung-first-process.md) | A job's first process gets the wrong status if it is killed while a file server hangs |
+| [hung-identity](hung-identity.md) | A stall of a host's `/etc/roam` cost its guests their lives |
+| [hung-identity-at-home](hung-identity-at-home.md) | A stall of home's `/etc/roam` froze its jobs |
+| [hung-server-job](hung-server-job.md) | One process that waited for a hung server stalled its whole job |
+| [hung-server-loss](hung-server-loss.md) | A lost process hung for as long as a file server did |
+| [hung-server-return](hung-server-return.md) | A return home waits for a hung file server |
+| [hung-server-signal](hung-server-signal.md) | A process that waited for a hung file server did not die of a fatal signal |
+| [hung-server-status](hung-server-status.md) | A fatal signal cannot end a traced thread's wait with the right status |
+| [hungry-parents](hungry-parents.md) | Parents that take much memory on their way to a lost child overfill their home |
+| [image-at-paused-home](image-at-paused-home.md) | A pause of home destroyed the image that home kept |
+| [interrupted-mkdir](interrupted-mkdir.md) | An ignored signal told a FUSE server to give up a call on a path |
+| [interrupted-sync](interrupted-sync.md) | An ignored signal made a FUSE server give an `fsync` up |
+| [interruptible-among-threads](interruptible-among-threads.md) | A FUSE server gave a close up, though its caller had the ignored signals blocked |
+| [interruptible-exec](interruptible-exec.md) | An ignored signal made a FUSE server give up the close that `exec` makes |
+| [interruptible-range](interruptible-range.md) | An ignored signal made a FUSE server give up a close by `close_range` |
+| [interruptible-read](interruptible-read.md) | An ignored signal makes a read of a FUSE file fail in a threaded process |
+| [interruptible-server](interruptible-server.md) | A move or an ignored signal made a FUSE server give a write or a close up |
+| [joblib-exit-hangs](joblib-exit-hangs.md) | A joblib script did not end if some of its workers had been held |
+| [jobs-fill-home](jobs-fill-home.md) | Jobs that filled their home together were killed |
+| [jumps-fill-home](jumps-fill-home.md) | A handler that left by `siglongjmp` let a held process fill its home |
+| [keeper-descriptors](keeper-descriptors.md) | A keeper without descriptors dropped calls |
+| [keeper-error](keeper-error.md) | A process that was killed after an error of the keeper's left no record |
+| [kept-on-server](kept-on-server.md) | A folder on a file server could not be removed |
+| [kept-stat-file](kept-stat-file.md) | A reader that kept `/proc/PID/stat` open, and a zombie's other files, lacked the time away |
+| [kill-misses-child](kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
+| [kill-processes-source](kill-processes-source.md) | In the fault matrix, processes went on whose bodies had been killed |
+| [killed-at-signal-limit](killed-at-signal-limit.md) | A real-time signal ended a threaded process wrongly at `RLIMIT_SIGPENDING` |
+| [killed-but-renames](killed-but-renames.md) | A threaded process that was killed from outside its job could still change files |
+| [killed-but-stores](killed-but-stores.md) | A threaded process that was killed from outside its job can still store to shared memory |
+| [killed-but-succeeds](killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
+| [killed-but-writes](killed-but-writes.md) | A threaded process that was killed from outside its job could still write |
+| [killed-in-fork](killed-in-fork.md) | A child was killed with a parent that was making it |
+| [killed-zombie-time](killed-zombie-time.md) | The first thread of a zombie that was killed away lacked its CPU time |
+| [knock-elsewhere](knock-elsewhere.md) | A member could have a host knock at other addresses |
+| [label-size](label-size.md) | Asking one security module for a label's size failed away |
+| [lagging-logged-time](lagging-logged-time.md) | Under `--recover`, `time()` still turned to the next second 20 ms late |
+| [lagging-time](lagging-time.md) | `time()` turned to the next second 20 ms late |
+| [large-growers-wait](large-growers-wait.md) | Held processes that would together fill their home get next to no turns |
+| [last-memory-hang](last-memory-hang.md) | One large simulation was held for ever on an idle home |
+| [late-child-handler](late-child-handler.md) | A threaded parent never got its SIGCHLD |
+| [late-growth](late-growth.md) | A guest that grew fast was killed |
+| [late-sample-kills](late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
+| [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
+| [late-unblocked-signal](late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
+| [leaps-fill-home](leaps-fill-home.md) | A handler that leaves by a jump without a call lets a held process fill its home |
+| [lent-pidfd-wait](lent-pidfd-wait.md) | `waitpid` can find nothing after a pidfd from another process was readable |
+| [limited-from-outside](limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
+| [limited-from-shell](limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
+| [lingering-socket](lingering-socket.md) | A socket that lingered stalled its whole job |
+| [log-unwritten](log-unwritten.md) | A job was not told that its logs could not be written |
+| [long-job-status](long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
+| [long-options](long-options.md) | Very long options hung `roam run`, or left files behind |
+| [long-reason](long-reason.md) | A host's reason had no limit at home |
+| [look-memory-hangs](look-memory-hangs.md) | The memory that is kept for waking parents could hang a job that fits |
+| [loopback-scan](loopback-scan.md) | A home could learn what listens on a host's loopback |
+| [lost-breakpoint](lost-breakpoint.md) | A breakpoint instruction raised no SIGTRAP |
+| [lost-command](lost-command.md) | The command on record for a lost process gave another answer |
+| [main-thread-signal](main-thread-signal.md) | A process's signal went to another thread than Linux would have chosen |
+| [many-stat-files](many-stat-files.md) | A monitor used up its room for seccomp filters |
+| [many-windows](many-windows.md) | A keeper's marks in a mapped file had no limit |
+| [mapped-both-ways](mapped-both-ways.md) | A private mapping missed stores through a shared one |
+| [mask-in-flood](mask-in-flood.md) | During a flood of ignored signals, a handler ran with that signal blocked |
+| [metrics-name-users](metrics-name-users.md) | The page of metrics named users |
+| [missed-wakeup](missed-wakeup.md) | A process slept through a semaphore that became zero |
+| [mixed-read-buffer](mixed-read-buffer.md) | A read into a mostly shared buffer was held for memory that it did not need |
+| [move-before-verdict](move-before-verdict.md) | A process moved to a host just before that was declared lost |
+| [move-drives-terminal](move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
+| [mutual-reach](mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
+| [narrow-host-idle](narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
+| [nested-confine](nested-confine.md) | Confinement or a list of hosts was dropped without a word |
+| [nfs4-acl](nfs4-acl.md) | A file that an NFSv4 ACL denied to one user counted as public |
+| [no-body-on-disk](no-body-on-disk.md) | Two tests of `placement::disk` found no body |
+| [no-changing-places](no-changing-places.md) | A process that has to come home does not change places with a sibling |
+| [no-disk-kills](no-disk-kills.md) | Guests were not put on the disk of a host with other settings |
+| [no-later-images](no-later-images.md) | A full home refused to keep later images |
+| [nonblocking-open](nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
+| [numa-policy-lost](numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
+| [orphan-cpu-time](orphan-cpu-time.md) | A subreaper was not told of the time that its orphans had spent away |
+| [orphan-starts-late](orphan-starts-late.md) | At home, the child of a parent that is killed in its fork starts late |
+| [overdue-terminal](overdue-terminal.md) | A terminal's timeout did not end while another thread kept stopping |
+| [overflow-hangs](overflow-hangs.md) | A process that overflowed its stack never ended |
+| [overflowed-stack](overflowed-stack.md) | A SIGSEGV handler without room was started again and again |
+| [own-job-kills-guest](own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
+| [packed-home-kills](packed-home-kills.md) | Jobs that together outgrew their home had processes killed there |
+| [paged-sparse](paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
+| [parent-on-disk](parent-on-disk.md) | A guest on the disk saw no lost child and ran no handler |
+| [partly-regrown-map](partly-regrown-map.md) | Changed pages of a private mapping outlived a truncation that did not empty the file |
+| [passed-stat-file](passed-stat-file.md) | A reader that got `/proc/PID/stat` over a socket was not shown the time away |
+| [patched-code](patched-code.md) | A program crashed after it had copied or dropped patched code |
+| [paused-runner-test](paused-runner-test.md) | A test of a paused host failed once |
+| [pidfd-waitpid](pidfd-waitpid.md) | `waitpid` found nothing although the child's pidfd was readable |
+| [piped-question](piped-question.md) | A confined job can ask the terminal emulator a question through a pipe |
+| [planted-link](planted-link.md) | A link that a confined job has left leads its user's shell outside |
+| [poisoned-cache](poisoned-cache.md) | One home could change a library that another home's job had mapped |
+| [populate-kills](populate-kills.md) | `MAP_POPULATE` got a process killed |
+| [power-cut-status](power-cut-status.md) | A job that had ended well was listed as killed after a power cut |
+| [private-mount](private-mount.md) | A program on a private FUSE mount stayed at home |
+| [proc-cpu-time](proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
+| [profile-wrong-thread](profile-wrong-thread.md) | A profiler's signals all went to the main thread |
+| [queued-in-crowd](queued-in-crowd.md) | Queued signals back up on crowded nodes |
+| [random-into-stale](random-into-stale.md) | `getrandom` came up short at the edge of a stale mapping |
+| [read-into-mapping](read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
+| [recalled-grower](recalled-grower.md) | A parent that had just grown was frozen for its whole return |
+| [recalled-large-writer](recalled-large-writer.md) | A parent that has written much of a stale mapping sees a lost child late |
+| [recalled-parent](recalled-parent.md) | A large parent that had to come home saw its lost child late |
+| [recalled-writer](recalled-writer.md) | A large parent whose writable mapping was stale saw a lost child late |
+| [receipt-in-pieces](receipt-in-pieces.md) | The rest of a `recvmsg` with control messages does not always end as the whole call would |
+| [recovered-cpu-time](recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
+| [recovery-at-drained-home](recovery-at-drained-home.md) | A drained home refused its own replays |
+| [recovery-on-full-disk](recovery-on-full-disk.md) | A loss was final while home's disk was full |
+| [recovery-without-room](recovery-without-room.md) | A process was not recovered if memory was full for a moment |
+| [recvmmsg-hangs](recvmmsg-hangs.md) | A `recvmmsg` that had timed out was made again |
+| [refused-futex](refused-futex.md) | A long futex wait that Linux refuses was carried out |
+| [refused-type-ahead](refused-type-ahead.md) | Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI` |
+| [regrown-from-outside](regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
+| [regrown-map](regrown-map.md) | Changed pages of a private mapping outlived a truncation |
+| [reload-stops-node](reload-stops-node.md) | A reload with a wrong setting stopped the node |
+| [reload-wrong-cgroup](reload-wrong-cgroup.md) | A reload with a wrong `guests_cgroup` stopped the node |
+| [replaced-mapping](replaced-mapping.md) | A process could not come home after it had mapped one file over another |
+| [replay-after-many-deletions](replay-after-many-deletions.md) | Files that ended processes had deleted cost a living one its recovery |
+| [replay-after-many-maps](replay-after-many-maps.md) | One process's many files made all others unrecoverable |
+| [replay-after-reset](replay-after-reset.md) | A reset link started a replay beside the old body |
+| [replay-at-owners-desk](replay-at-owners-desk.md) | A replay was sent to a desktop that its owner had closed |
+| [replay-at-paused-home](replay-at-paused-home.md) | A pause of home ended a replay on home itself |
+| [replay-beside-dying-runner](replay-beside-dying-runner.md) | A replay could begin before a dying runner's bodies were killed |
+| [replay-beside-idle-node](replay-beside-idle-node.md) | A replay starved on a busy host beside an idle home |
+| [replay-cpu-clock](replay-cpu-clock.md) | A recovered process read less CPU time than before |
+| [replay-fits-nowhere](replay-fits-nowhere.md) | A replay waited for ever, although every node was up |
+| [replay-forgets-return](replay-forgets-return.md) | A recovered process slept in its fork for ever |
+| [replay-hidden-race](replay-hidden-race.md) | An idle thread had a replay slowed from its birth on |
+| [replay-keeps-pace](replay-keeps-pace.md) | Now and then, a replay on a faster host was given up one try too soon |
+| [replay-late-outcome](replay-late-outcome.md) | A race whose outcome showed late had the whole replay slowed, about once in ten |
+| [replay-later-limit](replay-later-limit.md) | A replay began under the limits that the process had later |
+| [replay-lock-order](replay-lock-order.md) | Threads that race for a lock, as Open MPI's do at its start, can cost the recovery (**open**) |
+| [replay-numpy-threads](replay-numpy-threads.md) | Plain numpy with two BLAS threads was not recovered |
+| [replay-of-stored-file](replay-of-stored-file.md) | A replay that could never work was begun again for minutes |
+| [replay-old-worker](replay-old-worker.md) | A worker that waits long before its race has a replay slowed from its birth on |
+| [replay-on-dead-link](replay-on-dead-link.md) | A process was counted as lost on a host that it had never been on |
+| [replay-on-slower-host](replay-on-slower-host.md) | A replay on a slower host stopped a worker that had finished in time |
+| [replay-on-small-disk](replay-on-small-disk.md) | A replay was given up if its host had no room for a mapped file |
+| [replay-outgrows-host](replay-outgrows-host.md) | A replay was paused for ever on a host that was too small |
+| [replay-pid-taken](replay-pid-taken.md) | A replay failed on the host where its own child ran |
+| [replay-skips-work](replay-skips-work.md) | A replay left out work that a signal or another thread had ended |
+| [replay-slow-phase](replay-slow-phase.md) | A slowed replay did less of other work that a timer ends (**partly open**) |
+| [replay-stale-output](replay-stale-output.md) | Leftover bytes in an output buffer cost a recovery |
+| [replay-timed-threads](replay-timed-threads.md) | Recovered threads reported work that had taken no time |
+| [replay-too-large](replay-too-large.md) | A process that fitted on no node waited for ever |
+| [requests-fill-home](requests-fill-home.md) | Repeated SIGTERMs let a held process fill its home |
+| [reserve-kills-guest](reserve-kills-guest.md) | Raising the reserve killed guests |
+| [resized-window](resized-window.md) | The first ignored signal cut a threaded process's call short |
+| [resumed-receipt-header](resumed-receipt-header.md) | A `recvmsg` that was cut in two left a part of its header wrong |
+| [return-at-limit](return-at-limit.md) | A process at its `ulimit -v` could not come home |
+| [return-waits-in-vain](return-waits-in-vain.md) | A return waited for ever for jobs that could make no room |
+| [rewritten-input](rewritten-input.md) | A program that overwrote its mapped input left it empty |
+| [ring-negative-timeout](ring-negative-timeout.md) | A wait for an io_uring never ended, if a part of its timeout was negative |
+| [ring-read-time](ring-read-time.md) | A read through an io_uring lacks the CPU time used away |
+| [ring-submit-wait](ring-submit-wait.md) | An `io_uring_enter` that submits and waits returns early at an ignored signal |
+| [ring-timeout](ring-timeout.md) | The timeout of a wait for an io_uring started again at each ignored signal |
+| [ring-wait](ring-wait.md) | An ignored signal made a wait for an io_uring fail |
+| [sanitizer-lost](sanitizer-lost.md) | A program built with a sanitizer was lost |
+| [second-ctrl-c](second-ctrl-c.md) | A Python program that was held on a full home did not act on Ctrl-C |
+| [shared-growth-kills](shared-growth-kills.md) | Workers that filled their home with shared memory were killed |
+| [shared-pipe-reopened](shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
+| [short-name-buffer](short-name-buffer.md) | A move lost a process whose buffer was too short for a sender's name |
+| [shut-down-in-write](shut-down-in-write.md) | A resumed write to a Unix socket missed its end |
+| [sibling-left-behind](sibling-left-behind.md) | One of three processes on two cores could fall far behind |
+| [sigchld-cpu-time](sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
+| [signal-kills-held](signal-kills-held.md) | A signal killed held processes that would have handled it |
+| [signalfd-cpu-time](signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
+| [signalled-too-late](signalled-too-late.md) | A test signalled a process that had already ended |
+| [sigpipe-sender](sigpipe-sender.md) | The SIGPIPE of a resumed write named the keeper as its sender |
+| [silent-host-time](silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time (**partly open**) |
+| [silent-runner](silent-runner.md) | A starved runner that copies a large call is taken for dead |
+| [slow-calls-of-many-jobs](slow-calls-of-many-jobs.md) | The slow calls of many jobs filled their home |
+| [slow-ctrl-c](slow-ctrl-c.md) | On a slow machine, a program that was held for memory did not act on Ctrl-C |
+| [slow-kill-loop](slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
+| [slow-mapped-file](slow-mapped-file.md) | A process was deaf to signals while its keeper read a large mapped file |
+| [slow-neighbours-no-room](slow-neighbours-no-room.md) | On a home that is short of memory, two slow hosts delay a third's very large calls |
+| [slow-reaper](slow-reaper.md) | A parent that is away sees lost children late if its home is overloaded |
+| [slow-relay-starves](slow-relay-starves.md) | A host with a slow link could starve the one behind it |
+| [slow-server-status](slow-server-status.md) | A reader of a slow server died of SIGKILL |
+| [slow-start-killed](slow-start-killed.md) | A signal killed a held process that slept briefly before it set its handler |
+| [small-pieces-fill-home](small-pieces-fill-home.md) | Workers that filled their home in small arrays were killed |
+| [spare-at-limit](spare-at-limit.md) | Spare threads used up a limit on processes |
+| [spare-counted](spare-counted.md) | A guest could notice its spare thread |
+| [spliced-to-terminal](spliced-to-terminal.md) | A `splice` or `sendfile` into a device came up short |
+| [split-record](split-record.md) | An ignored signal that another thread took split a terminal's record |
+| [stale-cpu-listing](stale-cpu-listing.md) | Fair shares looked unfair in `roam jobs` |
+| [stale-futex](stale-futex.md) | A futex wait gave EFAULT while its process came home |
+| [stale-mapping](stale-mapping.md) | A file that was written through a mapping kept its old hash |
+| [stale-on-the-way](stale-on-the-way.md) | `MADV_POPULATE_READ` failed during a return |
+| [stalled-home-disk](stalled-home-disk.md) | A stalled disk at home could stop a whole job |
+| [stalled-pool](stalled-pool.md) | A pool of 600 workers stood still on idle nodes |
+| [starved-by-owner](starved-by-owner.md) | A guest stayed with its host's busy owner while its home was busy too |
+| [starved-calls](starved-calls.md) | A runner with a small part of the CPU never took up a call again |
+| [starved-cpu-timer](starved-cpu-timer.md) | A CPU timer hardly ever expired under `--shuffle 0` |
+| [starved-guests-lost](starved-guests-lost.md) | A busy owner cost honest guests their lease |
+| [starved-keeper](starved-keeper.md) | A parent sees its lost children late if its keeper gets little CPU time |
+| [starved-on-a-home](starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
+| [starved-thread](starved-thread.md) | A thread at home stood still for good beside many that poll |
+| [steered-notice](steered-notice.md) | A link could lead word of a loss to another terminal |
+| [still-stored-from-outside](still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
+| [stolen-keyboard](stolen-keyboard.md) | A confined job could take the keyboard from the rest of its pipeline |
+| [stop-seen-early](stop-seen-early.md) | A process ran on after its parent had seen it stop |
+| [stopped-replay](stopped-replay.md) | A replay computed on after its parent had seen it stop |
+| [stored-from-outside](stored-from-outside.md) | A private mapping missed stores by a process outside the job |
+| [strict-overcommit](strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
+| [strict-seccomp](strict-seccomp.md) | Seccomp's strict mode could not be entered |
+| [strict-threads](strict-threads.md) | Only one thread of a process could enter seccomp's strict mode |
+| [stuck-guest](stuck-guest.md) | A guest could take the owner's CPU time |
+| [swapped-descriptor](swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
+| [terminal-answer](terminal-answer.md) | A confined job could have the terminal emulator type into the shell |
+| [terminal-answer-left](terminal-answer-left.md) | A confined job could still have the terminal emulator answer into the shell |
+| [terminal-read](terminal-read.md) | An ignored signal cut a raw terminal's read short |
+| [threaded-terminal](threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
+| [ticking-small-home](ticking-small-home.md) | A guest under a fast timer is brought to a home that it does not fit |
+| [timeout-set-by-another](timeout-set-by-another.md) | An ignored signal makes a read fail, if another process has given the socket its timeout |
+| [timeout-while-held](timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
+| [timer-among-threads](timer-among-threads.md) | On a host, a periodic CPU timer loses signals among many threads |
+| [timer-behind-moves](timer-behind-moves.md) | A CPU timer does not count the time that moves take |
+| [timer-id-as-sender](timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
+| [timer-runs-ahead](timer-runs-ahead.md) | On a host a CPU timer ran ahead of the CPU clock, and over moves it fell behind |
+| [tiny-stack](tiny-stack.md) | A patched call wrote below a very small stack |
+| [trickling-terminal](trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
+| [truncated-map](truncated-map.md) | A process could not come home to a file that had shrunk |
+| [trusted-allocation-kills](trusted-allocation-kills.md) | An allocation that did not fit ran on trust, although it only had to wait |
+| [twin-files](twin-files.md) | Home served a file from its overwritten twin |
+| [twin-snapshots](twin-snapshots.md) | A fork was not recovered after a twin of its snapshot had gone |
+| [two-slow-neighbours](two-slow-neighbours.md) | Two hosts with slow links delayed a third's large calls |
+| [typed-after-prompt](typed-after-prompt.md) | A confined job read what was typed after it had ended |
+| [unequal-shares](unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
+| [unfinished-calls](unfinished-calls.md) | Four calls were not resumed exactly |
+| [unmap-and-fork](unmap-and-fork.md) | A child had a mapping that its deputy lacked |
+| [unseen-growth](unseen-growth.md) | Growth at home that only samples see can get a worker killed |
+| [untraced-child](untraced-child.md) | An untraced child could not write, sleep or exec |
+| [untraced-clone3](untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
+| [unwaited-cpu-time](unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |
+| [unwatched-calls](unwatched-calls.md) | An ignored signal cut short the transfers that no filter showed |
+| [unwoken-futex](unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
+| [valgrind-killed](valgrind-killed.md) | A program under valgrind was killed when it was to be held |
+| [vectored-read-kills](vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
+| [vfork-orphan-home](vfork-orphan-home.md) | An orphan of `vfork` cannot come home before its exec |
+| [vfork-orphan-lost](vfork-orphan-lost.md) | An orphan of `vfork` is not recovered |
+| [waiting-mapper](waiting-mapper.md) | Threads stood still while another slept in a mapping call |
+| [waits-for-home](waits-for-home.md) | A process waited for good to come home for a call |
+| [wide-pool-exit](wide-pool-exit.md) | The keeper of a wide pool served nothing for minutes when the job first spread |
+| [widely-regrown-map](widely-regrown-map.md) | Changed pages of a large private mapping outlived a truncation |
+| [woken-parents-fill-home](woken-parents-fill-home.md) | Parents that were woken for lost children overfilled their home |
+| [workers-go-back-and-forth](workers-go-back-and-forth.md) | Workers that run commands went back and forth |
+| [workers-with-commands](workers-with-commands.md) | Workers that run commands were not seen to lack a core |
+| [write-under-timer](write-under-timer.md) | A large write under a timer never returned |
+| [written-memfd](written-memfd.md) | A private mapping of a memfd missed later writes |
+| [young-workers-killed](young-workers-killed.md) | Workers that filled their home in their first moments were killed |
+| [zeros-never-return](zeros-never-return.md) | A guest that had read many zeros never came home from an older host |
+| [zombie-cpu-time](zombie-cpu-time.md) | A zombie's `stat` left out the time that it had spent away |
