@@ -9,6 +9,7 @@
 //! 5. *last wave*: there were fewer unfinished threads than cores.
 
 mod cost;
+mod idleness;
 mod sampler;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use std::fmt;
 use std::iter::Sum;
 
 pub use cost::{HomeCost, RampUp};
+pub use idleness::Idleness;
 use roam_tests::{Node, Value};
 pub use sampler::{Demand, Sample, Sampler, sample_during};
 use serde::{Deserialize, Serialize};

@@ -18,7 +18,7 @@ use roam_sim::night::{Night, Program};
 use roam_sim::score::{Score, on_one_machine};
 use serde::{Deserialize, Serialize};
 
-use crate::breakdown::{Breakdown, HomeCost, RampUp, Sample, Tally};
+use crate::breakdown::{Breakdown, HomeCost, Idleness, RampUp, Sample, Tally};
 use crate::median;
 use crate::shift::{Native, Played, Shift};
 use crate::workload::Workload;
@@ -244,7 +244,7 @@ impl Trial {
         let (native, nodes) = (jobs.iter().map(|job| job.work).sum::<f64>(), Vec::from_iter(sampled.into_values()));
         let work: f64 = nodes.iter().flatten().map(|sample| sample.work).sum();
         println!("{} of {} machines, {}", nodes.len(), self.machines, Breakdown::of(&nodes));
-        println!("{}", RampUp::of(&nodes, PERIOD));
+        println!("{}\n{}", RampUp::of(&nodes, PERIOD), Idleness::of(&nodes, PERIOD));
         let tally: Tally = played.values().map(|(_, tally)| *tally).sum();
         println!("the work took {:.3} times its native CPU time; {tally}", work / native);
         ensure!(jobs.iter().all(|job| job.correct), "a job failed or gave wrong results; with that, {score}");

@@ -43,6 +43,9 @@ pub struct Machine {
     /// Owners come back to the last fifth of the machines, and use all their cores
     #[arg(long)]
     morning: bool,
+    /// Run this home's job with `--recover`
+    #[arg(long)]
+    recover: bool,
     /// Jobs that have not ended so many seconds after `--at` are killed [default: 60, and 40 mean process lengths]
     #[arg(long)]
     limit: Option<f64>,
@@ -78,7 +81,7 @@ impl Machine {
 
         let demand = job.as_ref().map(|(shift, _)| Demand { plan: shift.plan, folder: folder.path().into() });
         let (played, mut samples) = sample_during(vec![Sampler::of_this_machine(demand)], dusk, PERIOD, || {
-            let home = Home { daemon: &daemon, folder: folder.path(), trial, dusk, deadline };
+            let home = Home { daemon: &daemon, folder: folder.path(), trial, recover: self.recover, dusk, deadline };
             let played = job.map(|(shift, signal)| home.run(shift, signal)).transpose();
             self.await_homes(shifts.len(), deadline).and(played)
         });
@@ -148,6 +151,7 @@ struct Home<'a> {
     daemon: &'a Daemon,
     folder: &'a Path,
     trial: &'a Trial,
+    recover: bool,
     dusk: Instant,
     deadline: Instant,
 }
@@ -164,7 +168,8 @@ impl Home<'_> {
             signal.accept();
             sleep(Duration::from_secs_f64((shift.start - now()).clamp(0.0, 0.1)));
         }
-        let launcher = format!("exec {} run", self.daemon.binary().display());
+        let flag = if self.recover { " --recover" } else { "" };
+        let launcher = format!("exec {} run{flag}", self.daemon.binary().display());
         let mut command = bash(self.folder, &shift.command(&launcher, shift.plan.at_once(self.trial.all_slots())));
         let (start, user) = (now(), FIRST_USER + self.trial.index as u32);
         let mut job = Group::spawn(command.env("ROAM_SOCKET", self.daemon.socket()).uid(user).gid(user))?;
