@@ -58,7 +58,6 @@ impl Precopy {
     /// The process has a descriptor more for a moment, so all its threads must be parked.
     pub async fn begin(thread: &Tracee) -> io::Result<Self> {
         let mut script = Script::default();
-        Memory::forget();
         let asked = script.call(libc::SYS_userfaultfd, &[writes::FLAGS]);
         let number = script.run(thread).await?.result(asked);
         let duplicate = thread.live_tid().and_then(|pid| roam_os::task::borrow_descriptor(pid, number as i32));
@@ -90,7 +89,6 @@ impl Precopy {
         let private = memory::private(image);
         let dropped = ranges::intersect(&ranges::subtract(&self.touched, &pages.ranges), &private);
         pages.ranges = ranges::subtract(&pages.ranges, &ranges::intersect(&unchanged, &self.touched));
-        pages.audit("revise", &ranges::intersect(&unchanged, &self.touched), &self.pagemap);
         pages.blank = ranges::subtract(&pages.blank, &self.touched);
         image.revision = Some(Revision { kept, dropped });
         Ok(())
@@ -117,7 +115,6 @@ impl Precopy {
             }
         }
         let guarded = ranges::subtract(&guarded, &image.guard_regions);
-        Memory::note('g', &guarded);
         let inherited = image.inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
         // Whatever has just been guarded will pass for sent.
         let due = ranges::intersect(&ranges::union(&pages.ranges, &ranges::subtract(&guarded, inherited)), &private);

@@ -28,7 +28,7 @@ impl Rounds {
         self.in_vain += u32::from(self.have_begun() && bytes > before - before / 4);
         // While rounds still shrink fast, another costs little, and leaves time in the freeze for capturing the image.
         let is_worthwhile = self.have_begun() && bytes > self.slack_bytes() / 3 && bytes < before / 4;
-        self.count < 10 || (bytes > self.slack_bytes() || is_worthwhile) && self.count < MOST_ROUNDS && self.in_vain < MOST_IN_VAIN
+        (bytes > self.slack_bytes() || is_worthwhile) && self.count < MOST_ROUNDS && self.in_vain < MOST_IN_VAIN
     }
 
     /// How much may be left for the last image.

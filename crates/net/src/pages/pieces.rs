@@ -65,22 +65,7 @@ enum Piece {
     Nothing,
 }
 
-static SENT: std::sync::Mutex<std::collections::BTreeMap<u64, Vec<(char, u64, u64)>>> = std::sync::Mutex::new(std::collections::BTreeMap::new());
-fn note(at: u64, what: char, value: u64) { SENT.lock().unwrap().entry(at).or_default().push((what, value, (std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() % 1_000_000_000) as u64)); }
 impl Memory {
-    pub fn forget() { SENT.lock().unwrap().clear() }
-    pub fn note(what: char, ranges: &Ranges) { ranges.iter().flat_map(|r| r.clone().step_by(PAGE)).for_each(|at| note(at, what, 0)) }
-    pub fn audit(&self, when: &str, kept: &Ranges, pagemap: &File) {
-        let sent = SENT.lock().unwrap();
-        for at in kept.iter().flat_map(|r| r.clone().step_by(PAGE)) {
-            let (mut w, mut e) = ([0; 8], [0; 8]);
-            if let Some(it) = sent.get(&at) && (when == "end" || it.len() > 3) && self.file.read_exact_at(&mut w, at).is_ok() && let Some(l) = it.last() && (l.0, l.1) != ('s', u64::from_le_bytes(w)) {
-                let _ = pagemap.read_exact_at(&mut e, at / 512);
-                let h: Vec<_> = it.iter().rev().take(12).rev().map(|(a, b, c)| format!("{a} {b:x} {c}")).collect();
-                tracing::warn!("AUDIT {when} {at:x} now {:x} entry {:x} t {} {h:?}", u64::from_le_bytes(w), u64::from_le_bytes(e), std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() % 1_000_000_000);
-            }
-        }
-    }
     pub fn new(file: File, ranges: Ranges) -> Self {
         Self {
             file,
@@ -121,7 +106,6 @@ impl Memory {
             None => Ok(vec![range.clone()]),
         };
         let (mut parts, mut due) = (Ranges::new(), unchanged(piece)?);
-        Self::note('l', &vec![piece.clone()]);
         while let Some(part) = due.pop() {
             let bytes = &mut bytes[within(piece, &part)];
             // Not `process_vm_readv`, which would unshare a forked child's pages.
@@ -136,7 +120,6 @@ impl Memory {
             }
             let mut zeros = Ranges::new();
             for (page, at) in bytes.as_chunks::<PAGE>().0.iter().zip((part.start..).step_by(PAGE)) {
-                note(at, 's', u64::from_le_bytes(page[..8].try_into().unwrap()));
                 if *page == [0; PAGE] {
                     ranges::append(&mut zeros, at..at + PAGE as u64);
                 }
