@@ -30,6 +30,7 @@ fn a_ring_keeps_a_process_at_home_only_once_it_is_used_for_more_than_epoll() {
     lab.node(0).install(&program("portals"));
     if machine_has("io_uring", lab.node(0).exec(&["/home/portals", "probe"]).code == 0) {
         goes_through(&lab, "epoll", &[MOVES; 3]);
+        goes_through(&lab, "keep", &[MOVES]);
         goes_through(&lab, "read", &[MOVES, Some("uses an io_uring")]);
         goes_through(&lab, "polled", &[MOVES, Some("uses an io_uring")]);
     }
@@ -40,6 +41,18 @@ fn a_process_comes_home_to_use_its_own_memory_through_proc_and_stays_while_a_chi
     let lab = Lab::with_nodes(2);
     goes_through(&lab, "compile", &[MOVES; 4]);
     goes_through(&lab, "give", &[MOVES, Some("may share"), MOVES, Some("may share")]);
+}
+
+#[test]
+fn a_process_stays_while_an_orphan_has_its_memory_open() {
+    goes_through(&Lab::with_nodes(2), "orphan", &[Some("may share"), MOVES]);
+}
+
+#[test]
+fn a_process_stays_once_its_memory_has_been_sent_over_a_socket() {
+    let lab = Lab::with_nodes(2);
+    goes_through(&lab, "send", &[Some("sent over a socket")]);
+    goes_through(&lab, "child-sends", &[MOVES, Some("sent over a socket")]);
 }
 
 #[test]

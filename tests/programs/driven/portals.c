@@ -3,6 +3,7 @@
 #include <linux/io_uring.h>
 #include <spawn.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 static int ring;
 static struct io_uring_params layout;
@@ -85,6 +86,44 @@ static void give_memory_to_children(void) {
     }
 }
 
+static volatile char mark;
+
+// The orphan is a new program, which writes to `mark` once it is told to, and ends.
+static void give_memory_to_orphan(void) {
+    int memory = open("/proc/self/mem", O_RDWR), line[2];
+    CHECK(lseek(memory, (long)&mark, SEEK_SET) > 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, line) == 0);
+    if (fork() == 0) _exit(fork() == 0 && dup2(line[1], 0) == 0 && dup2(memory, 1) == 1 && execlp("head", "head", "-c1", NULL));
+    CHECK(wait(NULL) > 0 && close(line[1]) == 0);
+    await_move();
+    CHECK(write(line[0], "x", 1) == 1 && read(line[0], &(char){0}, 1) == 0 && mark == 'x');
+    await_move();
+}
+
+// Sends its memory, or has a child do that, and leaves the message in the socket until it could have moved.
+static void send_memory(int by_child) {
+    struct {
+        struct cmsghdr header;
+        int memory;
+    } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, open("/proc/self/mem", O_RDWR)};
+    struct mmsghdr message = {{NULL, 0, &(struct iovec){&(char){0}, 1}, 1, &control, sizeof control, 0}, 0};
+    int line[2], status;
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, line) == 0);
+    if (!by_child) CHECK(sendmsg(line[0], &message.msg_hdr, MSG_DONTWAIT) == 1);
+    else if (fork() == 0) await_move(), _exit(sendmmsg(line[0], &message, 1, 0) != 1);
+    else CHECK(wait(&status) > 0 && status == 0);
+    CHECK(close(control.memory) == 0);
+    await_move();
+    CHECK(recvmsg(line[1], &message.msg_hdr, 0) == 1 && pwrite(control.memory, "x", 1, (long)&mark) == 1 && mark == 'x');
+}
+
+static void keep_ring_from_child(void) {
+    pid_t child;
+    make_ring(0);
+    CHECK(!posix_spawnp(&child, "sleep", NULL, NULL, (char *[]){"sleep", "1000", NULL}, environ));
+    await_move();
+    CHECK(kill(child, SIGKILL) == 0 && wait(NULL) == child);
+}
+
 static sigjmp_buf after_fault;
 static void on_fault(int signal) { siglongjmp(after_fault, signal); }
 
@@ -113,6 +152,10 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "polled")) read_through_ring(IORING_SETUP_SQPOLL);
     else if (!strcmp(argv[1], "compile")) compile_through_proc();
     else if (!strcmp(argv[1], "give")) give_memory_to_children();
+    else if (!strcmp(argv[1], "orphan")) give_memory_to_orphan();
+    else if (!strcmp(argv[1], "send")) send_memory(0);
+    else if (!strcmp(argv[1], "child-sends")) send_memory(1);
+    else if (!strcmp(argv[1], "keep")) keep_ring_from_child();
     else if (!strcmp(argv[1], "tiles")) ask_for_tiles();
     else FAIL("no such mode");
 }

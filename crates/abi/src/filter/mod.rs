@@ -141,6 +141,8 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_rt_tgsigqueueinfo || nr == __NR_io_uring_setup => TRACE,
             _ if nr == __NR_arch_prctl => Decision::when(is!(0: table::ARCH_REQ_XCOMP_PERM), TRACE, by_row),
             _ if is_truncation(nr.into()) || nr == __NR_copy_file_range || nr == __NR_sendfile => TRACE,
+            // A filter cannot see whether the message has a descriptor that leads into a process's memory.
+            _ if nr == __NR_sendmsg || nr == __NR_sendmmsg => Decision::called_from(stub.clone(), by_row, TRACE),
             _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
             _ if nr == __NR_clone => {
                 let by_signal = Decision::when(is!(0 & CSIGNAL => SIGKILL), TRACE, by_row);

@@ -191,6 +191,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(waitid) => call.args[4] != 0,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,
             _ if call.ip >> 12 == HALT >> 12 => false,
+            Some(sendmsg | sendmmsg) => true,
             _ => timeout.is_some_and(|timeout| matches!(timeout.form, Form::Millis | Form::Timespec)),
         };
         assert_eq!(run(&program, call).verdict, if stops { TRACE } else { ALLOW }, "{call:x?}");

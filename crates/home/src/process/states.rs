@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use roam_image::cpu_timers::Delays;
-use roam_protocol::NodeId;
+use roam_protocol::{NodeId, Pid};
 use tokio::time::Instant;
 
 use super::moving::deputy::Deputy;
@@ -97,11 +97,11 @@ impl Role {
 
 impl Program {
     /// What a child of the process starts with.
-    pub fn fork(&mut self) -> Self {
+    pub fn fork(&mut self, parent: Pid) -> Self {
         Self {
             family: self.family.fork(),
             views: self.views.clone(),
-            portals: self.portals.clone(),
+            portals: self.portals.fork(parent),
             wants_tiles: self.wants_tiles,
             faulting: self.faulting,
             ..Self::default()

@@ -1,4 +1,4 @@
-//! The descriptors in the control buffer of a `recvmsg`.
+//! The descriptors in the control buffer of a message.
 
 use std::mem::offset_of;
 
@@ -13,9 +13,14 @@ const MOST_RIGHTS_BYTES: u64 = 253 * 4;
 
 /// The descriptors that a `recvmsg` or `recvmmsg` has brought, which has returned `result`.
 pub fn received_descriptors(thread: &Tracee, nr: u64, args: &[u64; 6], result: u64) -> Vec<i32> {
+    descriptors_in(thread, args[1], if nr == libc::SYS_recvmmsg as u64 { result } else { 1 })
+}
+
+/// Those of so many messages, whose headers begin at this address.
+pub fn descriptors_in(thread: &Tracee, headers: u64, count: u64) -> Vec<i32> {
     let mut descriptors = Vec::new();
-    for index in 0..if nr == libc::SYS_recvmmsg as u64 { result } else { 1 } {
-        let header = args[1].wrapping_add(index * size_of::<libc::mmsghdr>() as u64);
+    for index in 0..count {
+        let header = headers.wrapping_add(index * size_of::<libc::mmsghdr>() as u64);
         let [.., start, used] = thread.read_words::<6>(header).unwrap_or_default();
         let mut at = 0;
         while at < used

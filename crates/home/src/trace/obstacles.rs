@@ -56,7 +56,7 @@ fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<Vec<i32>> {
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
         "it has a timer on a CPU clock"
     );
-    let portal = |number| is_portal(Pid(pid), &task, number).map(|is_one| is_one.then_some(number)).transpose();
+    let portal = |number| leads_into(Pid(pid), &task, number).map(|owner| owner.and(Some(number))).transpose();
     task.descriptors()?.filter_map(portal).collect()
 }
 
@@ -64,16 +64,16 @@ pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
 
 /// For one that it may not have had at its departure. `task` is one of the process's threads.
 pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {
-    ensure!(!is_portal(pid, task, number)?, "it is reading /proc/{pid}/mem");
+    ensure!(leads_into(pid, task, number)? != Some(pid), "it is reading /proc/{pid}/mem");
     Ok(())
 }
 
-/// Fails for one that is an obstacle even while it is not used.
-fn is_portal(pid: Pid, task: &Task, number: i32) -> anyhow::Result<bool> {
+/// The process whose memory this descriptor reaches, if it is a portal. Fails for one that is an obstacle even while it is not used.
+fn leads_into(pid: Pid, task: &Task, number: i32) -> anyhow::Result<Option<Pid>> {
     let target = task.read_link(&format!("fd/{number}")).unwrap_or_default();
-    if ProcFile::at(target.clone()).is_some_and(|file| file.pid == pid && file.view.is_none()) {
-        ensure!(target.ends_with("mem"), "it is reading {}", target.display());
-        return Ok(true);
+    if let Some(file) = ProcFile::at(target.clone()).filter(|file| file.view.is_none()) {
+        ensure!(file.pid != pid || target.ends_with("mem"), "it is reading {}", target.display());
+        return Ok(target.ends_with("mem").then_some(file.pid));
     }
     let kind = target.to_str().and_then(|target| target.strip_prefix("anon_inode:"));
     if let Some(kind @ ("[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
@@ -85,7 +85,7 @@ fn is_portal(pid: Pid, task: &Task, number: i32) -> anyhow::Result<bool> {
         let is_exclusive = info.lines().filter_map(events).any(|events| events & libc::EPOLLEXCLUSIVE as u32 != 0);
         ensure!(!is_exclusive, "it is an exclusive waiter, whose events would wake another during a move");
     }
-    Ok(target.as_os_str() == RING)
+    Ok((target.as_os_str() == RING).then_some(pid))
 }
 
 pub fn mapping(region: &Region) -> anyhow::Result<()> {

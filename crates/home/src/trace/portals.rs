@@ -1,11 +1,11 @@
 //! *Portals*: descriptors through which the kernel reaches a process's own memory. They are its io_urings and its /proc/PID/mem.
 //!
 //! In a deputy they lead to the wrong memory. But one that nobody uses does nothing, so a process may leave while its portals
-//! are idle, and comes home before it uses one or gives it to another.
+//! are idle, and comes home before it uses one or gives it to another. It stays while another may have one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, ensure};
 use roam_abi::shape::Arg;
@@ -28,13 +28,13 @@ pub const BUSY_RING: &str = "it uses an io_uring, through which the kernel may r
 /// CQSIZE, CLAMP; SUBMIT_ALL, COOP_TASKRUN, TASKRUN_FLAG; SINGLE_ISSUER, DEFER_TASKRUN; and NO_SQARRAY.
 const PLAIN_FLAGS: u64 = 0b1111 << 1 | 0b111 << 7 | 0b11 << 12 | 1 << 16;
 const MOST_RINGS: usize = 64;
-const MOST_DESCENDANTS: usize = 16;
 
-/// A fork starts with a clone.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Portals {
-    /// Shared by all that may have inherited its descriptors, or it theirs.
-    kin: Arc<()>,
+    /// Each descendant that may have inherited its portals has a weak reference to this, whoever its parent has become.
+    heirs: Arc<()>,
+    /// Those whose heir it is.
+    ancestors: Vec<(Pid, Weak<()>)>,
     /// The rings that it has made, by inode, each with how many of its requests are known to complete exactly once.
     rings: BTreeMap<u64, u32>,
     /// As of its last departure: their descriptors, and where the rings are mapped.
@@ -47,14 +47,13 @@ pub fn is_plain_ring(word: u64) -> bool {
     word & u64::from(u32::MAX) & !PLAIN_FLAGS == 0
 }
 
-/// `None` if it has ended, or the kernel does not tell.
-fn children(Pid(pid): Pid) -> Option<Vec<Pid>> {
-    let mut all = Vec::new();
-    for thread in std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten() {
-        let list = procfs::read(pid, &format!("task/{}/children", thread.file_name().display())).ok()?;
-        all.extend(list.split_whitespace().filter_map(|word| word.parse().ok()).map(Pid));
-    }
-    Some(all)
+/// The process whose /proc/PID/mem this is.
+fn memory_behind(tid: Pid, descriptor: i32) -> Option<Pid> {
+    ProcFile::behind(tid, descriptor).filter(|file| file.path.ends_with("mem")).map(|file| file.pid)
+}
+
+fn is_ring(tid: Pid, descriptor: i32) -> bool {
+    Task::of(tid.0).and_then(|task| task.read_link(&format!("fd/{descriptor}"))).is_ok_and(|it| it.as_os_str() == RING)
 }
 
 /// A ring as its fdinfo shows it.
@@ -84,6 +83,37 @@ impl Ring {
 }
 
 impl Portals {
+    /// Those of a child of this process, which has this ID.
+    pub fn fork(&self, pid: Pid) -> Self {
+        let living = self.ancestors.iter().filter(|(_, heirs)| heirs.strong_count() > 0).cloned();
+        Self {
+            heirs: Arc::new(()),
+            ancestors: living.chain([(pid, Arc::downgrade(&self.heirs))]).collect(),
+            rings: self.rings.clone(),
+            descriptors: self.descriptors.clone(),
+            queues: self.queues.clone(),
+        }
+    }
+
+    /// Those of the new program, which has yet to run. It remains an heir, unless it is seen to have kept no portal.
+    /// That look is worth its cost only if the old program is known to have had one.
+    pub fn exec(self, pid: Pid) -> Self {
+        let is_one = |number| memory_behind(pid, number).is_some() || is_ring(pid, number);
+        let has_none = || Task::of(pid.0).and_then(|task| task.descriptors()).is_ok_and(|mut all| !all.any(is_one));
+        let is_free = (self.are_any() || !self.rings.is_empty()) && has_none();
+        Self { ancestors: if is_free { Vec::new() } else { self.ancestors }, ..Self::default() }
+    }
+
+    /// The processes whose memory a descriptor of this one may reach. Nothing shows who has made a ring.
+    pub fn reached_by(&self, pid: Pid, tid: Pid, descriptor: i32) -> Vec<Pid> {
+        if is_ring(tid, descriptor) { self.line(pid).collect() } else { Vec::from_iter(memory_behind(tid, descriptor)) }
+    }
+
+    /// This process and those whose heir it is.
+    fn line(&self, pid: Pid) -> impl Iterator<Item = Pid> {
+        self.ancestors.iter().filter(|(_, heirs)| heirs.strong_count() > 0).map(|(pid, _)| *pid).chain([pid])
+    }
+
     /// The thread has just made this ring. One that cannot be looked at never passes for idle.
     pub fn note_ring(&mut self, tid: Pid, descriptor: i32) {
         let ring = Ring::behind(tid, descriptor).filter(|_| self.rings.len() < MOST_RINGS);
@@ -101,7 +131,9 @@ impl Portals {
     }
 
     /// For a parked process that is about to leave with these portals. Fails unless they are idle.
-    pub fn survey(&mut self, pid: Pid, descriptors: Vec<i32>, regions: &[Region]) -> anyhow::Result<()> {
+    pub fn survey(&mut self, pid: Pid, mut descriptors: Vec<i32>, regions: &[Region]) -> anyhow::Result<()> {
+        // An ancestor's memory counts, since only a message that is sent at home is looked at.
+        descriptors.retain(|it| memory_behind(pid, *it).is_none_or(|owner| self.line(pid).any(|it| it == owner)));
         let mut idle = BTreeMap::new();
         for descriptor in descriptors.iter().filter(|descriptor| ProcFile::behind(pid, **descriptor).is_none()) {
             // The kernel shows nothing of a ring that is locked.
@@ -112,35 +144,11 @@ impl Portals {
         let queues = || regions.iter().filter(|region| region.name == RING);
         ensure!(idle == self.rings && queues().all(|region| idle.contains_key(&region.inode)), BUSY_RING);
         ensure!(
-            descriptors.is_empty() || Arc::strong_count(&self.kin) == 1 && !self.may_descendant_have_one(pid),
+            descriptors.is_empty() || Arc::weak_count(&self.heirs) == 0,
             "it has an io_uring or its own memory open, which it may share with a process that it has started"
         );
         (self.descriptors, self.queues) = (descriptors, queues().map(|region| region.range.clone()).collect());
         Ok(())
-    }
-
-    /// `kin` does not count those that have kept a descriptor through an exec.
-    fn may_descendant_have_one(&self, pid: Pid) -> bool {
-        let has_one = |other: Pid| {
-            let is_one = |number| match ProcFile::behind(other, number) {
-                Some(file) => file.pid == pid && file.view.is_none(),
-                None => {
-                    !self.rings.is_empty()
-                        && Ring::behind(other, number).is_some_and(|ring| self.rings.contains_key(&ring.inode))
-                }
-            };
-            Task::of(other.0).and_then(|task| task.descriptors()).is_ok_and(|mut all| all.any(is_one))
-        };
-        let (mut unseen, mut count) = (vec![pid], 0);
-        while let Some(next) = unseen.pop() {
-            count += 1;
-            match children(next) {
-                _ if count > MOST_DESCENDANTS || next != pid && has_one(next) => return true,
-                None if next == pid => return true,
-                found => unseen.extend(found.into_iter().flatten()),
-            }
-        }
-        false
     }
 
     pub fn are_any(&self) -> bool {

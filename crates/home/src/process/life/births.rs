@@ -158,7 +158,7 @@ impl Process {
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
-        process.program = self.program.fork();
+        process.program = self.program.fork(self.pid);
         Ok(Some(process))
     }
 
@@ -273,6 +273,7 @@ impl Process {
         process.record.add_used_away(Usage { writes: 0, written_bytes: 0, ..used_away });
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters);
+        process.program.portals = self.program.portals.fork(self.pid);
         if let Err(error) = process.begin_program(tracee, used_away).await {
             process.fail(&error);
         }
@@ -295,7 +296,9 @@ impl Process {
         let command = first_words(&tracee).unwrap_or_else(|| procfs::Arguments::of(self.pid.0).listed());
         self.threads.insert(self.pid, Thread::new(tracee, self.pid));
         self.thread(self.pid)?.used_away = used_away;
+        let portals = std::mem::take(&mut self.program.portals).exec(self.pid);
         (self.role, self.program, self.recall) = Default::default();
+        self.program.portals = portals;
         self.record.spare.lock().await.take();
         self.stop_precopy();
         self.child_ends.forget_program();

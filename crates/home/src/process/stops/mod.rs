@@ -13,6 +13,7 @@ mod leak_checks;
 mod links;
 pub mod masks;
 mod parking;
+mod portals;
 pub mod reaping;
 pub mod recipients;
 mod rings;

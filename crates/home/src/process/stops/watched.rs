@@ -17,7 +17,6 @@ use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::{State, Thread};
 use crate::trace::details;
 use crate::trace::interrupted::{Entry, WiderMask};
-use crate::trace::portals;
 use crate::trace::substitution::Substitution;
 
 /// A call goes through every row that it matches, from the top, until one has dealt with its thread.
@@ -64,6 +63,7 @@ const WATCHED: &[(Calls, Purpose, Exit)] = {
                                                              KeepBaseline,       Exit::IfOwed),
         (Chosen,                                             GuardCache,         Exit::No),
         (Chosen,                                             RecallReached,      Exit::No),
+        (These(&[SYS_sendmsg, SYS_sendmmsg]),                RecallGiven,        Exit::No),
         // Last, the mask with which the call is made. The rows above may inject calls, which would undo it.
         (Chosen,                                             Shield,             Exit::IfOwed),
         (Chosen,                                             ShowOwnMask,        Exit::IfOwed),
@@ -125,6 +125,7 @@ enum Purpose {
     KeepBaseline,
     GuardCache,
     RecallReached,
+    RecallGiven,
     Shield,
     ShowOwnMask,
 }
@@ -217,6 +218,7 @@ impl Process {
             Purpose::KeepBaseline => self.note_for_baseline(tid, nr, &args),
             Purpose::GuardCache => self.handle_exposure(nr, &args).await,
             Purpose::RecallReached => self.before_reach(tid, nr, &args).await,
+            Purpose::RecallGiven => Box::pin(self.before_sending(tid, nr, call)).await?,
             Purpose::Shield if self.needs_shield(tid, nr, &args).await? => {
                 return self.shield_call(tid, nr, &args).map(|()| Then::Done);
             }
@@ -244,22 +246,6 @@ impl Process {
         self.stop_precopy();
         self.stand_in_for_strict_mode(tid, *call)?;
         Ok(nr == libc::SYS_ptrace as u64 && self.answer_ptrace(tid, *call).await?)
-    }
-
-    fn follow_ring(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
-        let may_leave = if self.pinned().is_some() {
-            return Ok(());
-        } else if nr == libc::SYS_io_uring_setup as u64 {
-            let thread = self.thread(tid)?;
-            thread.at_exit.add(AtExit::Stop);
-            thread.tracee.read_words(args[1]).is_ok_and(|[_, flags]| portals::is_plain_ring(flags))
-        } else {
-            self.program.portals.note_submission(tid, args)
-        };
-        if !may_leave {
-            self.pin(portals::BUSY_RING.to_owned());
-        }
-        Ok(())
     }
 
     fn before_signal_wait(&mut self, tid: Pid, args: &[u64; 6]) -> std::io::Result<()> {
