@@ -59,6 +59,20 @@ pub fn is_set([.., size]: Stack) -> bool {
     size != 0
 }
 
+/// Whether Linux would store the stack that is described at this address.
+pub fn is_acceptable(thread: &Tracee, address: u64) -> bool {
+    const LEAST_BYTES: u64 = 2048;
+    thread.read_words(address).is_ok_and(|[_, flags, size]| match flags & (AUTO_DISARM - 1) {
+        0 | ON_STACK => size >= LEAST_BYTES,
+        mode => mode == libc::SS_DISABLE as u64,
+    })
+}
+
+/// The same for the one in the frame from which the thread is about to return.
+pub fn is_set_by_return(thread: &Tracee, registers: &Registers) -> bool {
+    is_acceptable(thread, registers.rsp.wrapping_add(frame::STACK_FLAGS - 8 - frame::CONTEXT))
+}
+
 /// Adds what no call shows. If SIGTRAP is ignored, one that is pending for any thread of the process is lost.
 pub async fn complete(thread: &Tracee, shown: Stack) -> io::Result<Stack> {
     const SA_RESTORER: u64 = 0x0400_0000;

@@ -49,6 +49,16 @@ pub struct Held {
     mask: Option<u64>,
 }
 
+/// What a thread has in the place of the empty signal stack that it should have: see `stops::empty_stacks`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ForEmptyStack {
+    Disabled,
+    /// The same, on its way into a handler. With the stack pointer from before the frame.
+    BeforeFrame(u64),
+    /// One that the exec which it is in leaves empty.
+    Unused,
+}
+
 pub struct Thread {
     pub tracee: Tracee,
     /// The process's own PID, or that of a vfork child.
@@ -71,6 +81,7 @@ pub struct Thread {
     /// The child that it is making has asked for this exit signal, and gets none.
     pub withheld_exit_signal: Option<i32>,
     pub leaving: Leaving,
+    pub for_empty_stack: Option<ForEmptyStack>,
     pub kill: Option<Kill>,
     /// It has been resumed with this signal, which ends its process.
     pub fatal_signal: Option<i32>,
@@ -186,6 +197,7 @@ impl Thread {
             grows_cpu_set: false,
             withheld_exit_signal: None,
             leaving: Leaving::default(),
+            for_empty_stack: None,
             kill: None,
             fatal_signal: None,
             has_native_call: false,

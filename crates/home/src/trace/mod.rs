@@ -16,7 +16,7 @@ pub mod rings;
 pub mod servers;
 pub mod signalfd;
 pub mod spare;
-mod spare_memory;
+pub mod spare_memory;
 pub mod substitution;
 pub mod terminal;
 pub mod transfer;

@@ -6,7 +6,7 @@
 use roam_abi::cpu::{Registers, SignalInfo, bytes_of, frame};
 use roam_image::interrupted::EINTR;
 use roam_image::vectors::{self, ForeignFrame};
-use roam_image::{cpu_timers, script};
+use roam_image::{cpu_timers, script, signal_stack};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::image::FailedFrame;
@@ -115,6 +115,8 @@ impl Body {
         tracee.set_mask(u64::MAX)?;
         let frame = ForeignFrame::of(&tracee).inspect(|frame| frame.hide(&tracee));
         let registers = tracee.registers()?;
+        let lacks_empty = &mut self.thread(tid)?.lacks_empty_signal_stack;
+        *lacks_empty = *lacks_empty && !signal_stack::is_set_by_return(&tracee, &registers);
         // As a rule it is still in the stop at the call's entry, from which it takes one stop rather than three.
         if tracee.signal_info()?.code() == libc::SIGTRAP | libc::PTRACE_EVENT_SECCOMP << 8 {
             tracee

@@ -95,11 +95,14 @@ impl Process {
         let flags = match registers.orig_rax as i64 {
             libc::SYS_clone => registers.rdi,
             libc::SYS_clone3 => tracee.read_words::<1>(registers.rdi)?[0],
-            libc::SYS_vfork => VM,
+            libc::SYS_vfork => VM | libc::CLONE_VFORK as u64,
             _ => 0,
         };
         let mut process = self.adopt(tid, child, flags)?;
         process.as_mut().unwrap_or(self).thread(child)?.state = State::Newborn;
+        if self.thread(tid)?.for_empty_stack.is_some() {
+            process.as_mut().unwrap_or(self).inherit_lack_of_empty_stack(child, flags)?;
+        }
         if let Some(mut process) = process {
             process.placing.born();
             process.shared_files = self.share_descriptors(child, process.record.is_held_here());

@@ -365,6 +365,7 @@ impl Process {
                 process::restore(&mut script, &image.state);
                 guard_regions::restore(&mut script, image);
             }
+            self.note_lack_of_empty_stack(captured, &mut script)?;
             let thread = self.thread(captured.tid)?;
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
             thread::restore(&thread.tracee, captured, script).await?;

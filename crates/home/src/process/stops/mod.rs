@@ -7,6 +7,7 @@ pub mod catching_up;
 mod closes;
 mod cpu_deadlines;
 mod cpus;
+mod empty_stacks;
 pub mod filters;
 mod foreground;
 mod leak_checks;
@@ -58,6 +59,7 @@ impl Process {
         if !status.is_final() {
             thread.fatal_signal = None;
             thread.leaving.correct_frame(&thread.tracee)?;
+            thread.empty_stack_in_frame()?;
             thread.leaving.wider_mask.take_if(|_| matches!(status, Status::Syscall | Status::Seccomp));
             if let Some(interrupted) = thread.leaving.take_rewound(&thread.tracee, status)? {
                 thread.resume_call(interrupted)?;
@@ -112,7 +114,9 @@ impl Process {
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
                 self.answer_ring_reads(tid).await?;
-                if self.is_followed_for_masks(tid) {
+                if self.thread(tid)?.has_disabled_for_empty() && Box::pin(self.call_with_empty_stack(tid)).await? {
+                    return Ok(());
+                } else if self.is_followed_for_masks(tid) {
                     let registers = self.thread(tid)?.tracee.registers()?;
                     self.show_own_mask(tid, registers.orig_rax, &registers.args())?;
                 }
@@ -175,6 +179,7 @@ impl Process {
         recipients::restore_details(&tracee)?;
         if signal != 0 && disposition.action == Action::Handle {
             self.thread(tid)?.leaving.enter_handler(&tracee)?;
+            self.thread(tid)?.await_frame()?;
         }
         if signal == libc::SIGCHLD && disposition.action == Action::Handle {
             tracee.set_signal_info(self.with_time_away(tracee.signal_info()?))?;
@@ -238,9 +243,9 @@ impl Process {
         let (is_followed_for_masks, thread) =
             (self.is_followed_for_masks(tid) || self.may_wake_unseen(tid), self.thread(tid)?);
         let needs_finishing = !thread.at_exit.is_empty() || thread.tracee.is_mask_lifted();
-        // No filter shows the wait that follows the attaching of a leak check.
-        let is_traced =
-            (is_followed_for_masks || thread.leaving.is_rewound() || thread.attached.is_some()) && !thread.is_held();
+        // No filter shows the wait that follows the attaching of a leak check, or a `sigaltstack`.
+        let is_unfiltered = thread.attached.is_some() || thread.for_empty_stack.is_some();
+        let is_traced = (is_followed_for_masks || thread.leaving.is_rewound() || is_unfiltered) && !thread.is_held();
         if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_traced {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }

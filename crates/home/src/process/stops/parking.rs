@@ -281,6 +281,9 @@ impl Process {
         tracee.set_mask(mask)?;
         let interrupted = thread.interrupted.take().unwrap_or_default();
         thread.enter_rest_of_call(interrupted)?;
+        if thread.has_disabled_for_empty() && Box::pin(self.call_with_empty_stack(tid)).await? {
+            return Ok(());
+        }
         self.resume(tid, 0)
     }
 }

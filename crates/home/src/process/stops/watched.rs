@@ -273,6 +273,9 @@ impl Process {
         let thread = self.thread(tid)?;
         let go = thread.resumed.as_ref().map(|it| LaterGo { done_before: it.done, wider_mask: it.wider_mask });
         leave_resumed_call(thread)?;
+        if thread.for_empty_stack.is_some() {
+            Box::pin(thread.take_back_unused_stack()).await?;
+        }
 
         if corrects_usage {
             self.correct_usage(tid).await?;

@@ -38,7 +38,10 @@ impl Body {
     pub(super) async fn pass_on_signal_stack(&self, parent: &Tracee, child: &mut Thread) -> anyhow::Result<()> {
         let (stack, mut script) = (self.signal_stack_of(parent).await?, Script::default());
         child.lacks_empty_signal_stack = stack == EMPTY;
-        if stack != DISABLED {
+        if stack == EMPTY {
+            // This shows the runner each `sigaltstack`, which only home can answer for such a child.
+            script.wear(&roam_abi::filter::watch(&[], roam_stub::layout::CODE));
+        } else if stack != DISABLED {
             signal_stack::restore(&mut script, stack);
         }
         let restored = async { Ok(script.run(child.tracee()).await.map(drop)?) };

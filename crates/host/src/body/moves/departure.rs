@@ -8,6 +8,7 @@ use anyhow::Context;
 use roam_faults::point;
 use roam_image::precopy::{self, Precopy};
 use roam_image::script::Script;
+use roam_image::signal_stack::{DISABLED, EMPTY};
 use roam_image::{guard_regions, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
@@ -182,7 +183,9 @@ impl Body {
             let (captured, results) = thread::capture(&self.tracee(tid)?, tid, script).await?;
             self.record_usage(tid, &query, &results)?;
             let own = self.thread(tid)?;
+            let is_empty = own.lacks_empty_signal_stack && captured.signal_stack == DISABLED;
             threads.push(ThreadImage {
+                signal_stack: if is_empty { EMPTY } else { captured.signal_stack },
                 rseq: own.rseq,
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
                 usage: own.usage(),

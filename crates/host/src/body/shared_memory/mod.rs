@@ -215,6 +215,7 @@ impl Body {
                 is_given_shared
                     || tracee.read_words(args[0]).is_ok_and(is_awkward)
                     || self.is_small_for_tiles(tid, args[0])
+                    || self.threads[&tid].lacks_empty_signal_stack
             }
             _ => is_given_shared,
         })
@@ -225,6 +226,8 @@ impl Body {
         let registers = self.tracee(tid)?.registers()?;
         if registers.rax == FUTEX && self.forward_futex(tid, registers.args())? {
             return Ok(());
+        } else if registers.rax == libc::SYS_sigaltstack as u64 && self.threads[&tid].lacks_empty_signal_stack {
+            return self.refuse(tid, registers.rax, "asks for flags that a vfork child cannot have away");
         }
         let is_small = registers.rax == libc::SYS_sigaltstack as u64 && self.is_small_for_tiles(tid, registers.rdi);
         self.refuse(tid, registers.rax, if is_small { "may leave no room for the AMX registers" } else { AWKWARD })
