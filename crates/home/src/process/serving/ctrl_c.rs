@@ -8,6 +8,7 @@
 //! thread anything new. If that finds the thread about to take a lock after all, it *yields*: it stands back for a moment, in which
 //! the others can finish with the lock (journal/cause-delayed-interrupts.md).
 
+use std::cell::LazyCell;
 use std::io;
 use std::time::Duration;
 
@@ -200,7 +201,7 @@ impl Process {
             let is_exit = |call: &PostedCall| call.packet.nr() == libc::SYS_exit_group as u64;
             let is_leaving = self.threads.slots().any(|slot| slot.posted.as_ref().is_some_and(is_exit));
             return Ok(!is_leaving && self.ctrl_c.take_back());
-        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep || !self.review_known_values(tid)? {
+        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep || !self.review_known_values(tid, &info)? {
             return Ok(false);
         }
         if let Slot { posted: Some(PostedCall { packet, .. }), known_words, .. } = self.threads.slot(tid)? {
@@ -227,15 +228,22 @@ impl Process {
         Ok(true)
     }
 
-    /// Has its threads forget the values of semaphores that others have changed since. Returns false if it has no semaphore.
-    fn review_known_values(&mut self, tid: Pid) -> io::Result<bool> {
+    /// Has its threads forget the values of semaphores that others have changed since, or that the signal's sender may have held as
+    /// it sent that. Returns false if it has no semaphore.
+    fn review_known_values(&mut self, tid: Pid, info: &SignalInfo) -> io::Result<bool> {
         let tracee = self.thread(tid)?.tracee.clone();
-        let semaphores: Vec<_> = maps::list(tid.0)?.into_iter().filter(is_semaphore).map(|it| it.range.start).collect();
+        let semaphores: Vec<_> = maps::list(tid.0)?.into_iter().filter(is_semaphore).collect();
+        let senders = LazyCell::new(|| maps::list(info.sender()).unwrap_or_default());
+        // One that has ended, or cannot be looked at, shows no mappings.
+        let may_be_senders = |semaphore: &Region| {
+            info.code() == libc::SI_USER && (senders.is_empty() || senders.iter().any(|it| it.inode == semaphore.inode))
+        };
         for slot in self.threads.slots() {
             let in_hand = slot.posted.as_ref().and_then(|call| call.packet.as_take().or(call.packet.as_post()));
             slot.known_words.retain(|address, word| {
+                let Some(semaphore) = semaphores.iter().find(|it| it.range.start == address) else { return true };
                 let is_unchanged = || tracee.read_words(address).is_ok_and(|[now]| now as u32 == word as u32);
-                in_hand == Some(address) || !semaphores.contains(&address) || is_unchanged()
+                (in_hand == Some(address) || is_unchanged()) && (word as u32 == 0 || !may_be_senders(semaphore))
             });
         }
         Ok(!semaphores.is_empty())
