@@ -137,7 +137,7 @@ pub fn is_for_all(nr: u64, args: &[u64; 6]) -> bool {
 }
 
 pub(crate) fn whole_rule(nr: u32) -> &'static Rule<bool> {
-    use libc::{MSG_DONTWAIT, MSG_WAITALL, MSG_WAITFORONE};
+    use libc::{MSG_DONTWAIT, MSG_PEEK, MSG_WAITALL, MSG_WAITFORONE};
     const YES: Rule<bool> = Rule::Always(true);
     const NO: Rule<bool> = Rule::Always(false);
     const MESSAGE: Rule<bool> = cases! { has!(2: MSG_DONTWAIT) => NO, has!(2: MSG_WAITALL) => YES, else NO };
@@ -147,8 +147,11 @@ pub(crate) fn whole_rule(nr: u32) -> &'static Rule<bool> {
         has!(3: MSG_WAITFORONE) => cases! { null(4, "for ever") => NO, else YES },
         else YES,
     };
+    const PEEK: Rule<bool> =
+        cases! { is!(3 & (MSG_PEEK | MSG_WAITALL | MSG_DONTWAIT) => MSG_PEEK | MSG_WAITALL) => YES, else NO };
     const RING: Rule<bool> = cases! { is!(2: 0) => NO, else YES };
     match nr {
+        _ if nr == __NR_recvfrom => &PEEK,
         _ if nr == __NR_recvmsg => &MESSAGE,
         _ if nr == __NR_recvmmsg => &MESSAGES,
         _ if nr == __NR_io_uring_enter => &RING,

@@ -79,6 +79,11 @@ pub fn has_unread(socket: BorrowedFd) -> bool {
     unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) == 0 && bytes > 0 }
 }
 
+/// Whether a peek goes on where the last one has ended.
+pub fn has_peek_offset(socket: BorrowedFd) -> bool {
+    get(socket, libc::SO_PEEK_OFF).is_some_and(|offset| offset >= 0)
+}
+
 fn if_known(outcome: io::Result<()>) -> io::Result<()> {
     match outcome {
         Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => Ok(()),

@@ -147,6 +147,10 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
             Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(recvmsg) => call.args[2] as i32 & (libc::MSG_WAITALL | libc::MSG_DONTWAIT) == libc::MSG_WAITALL,
+            Some(recvfrom) => {
+                const FOR_ALL: i32 = libc::MSG_PEEK | libc::MSG_WAITALL;
+                call.args[3] as i32 & (FOR_ALL | libc::MSG_DONTWAIT) == FOR_ALL
+            }
             Some(recvmmsg) => {
                 let flags = call.args[3] as i32;
                 let is_for_one = flags & (libc::MSG_WAITFORONE | libc::MSG_WAITALL) == libc::MSG_WAITFORONE;

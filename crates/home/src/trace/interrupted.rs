@@ -134,6 +134,8 @@ pub struct Resumed {
     nr: u64,
     args: [u64; 6],
     pub done: u64,
+    /// How much of that its result will count once more.
+    redone: u64,
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
     /// Where the length of a message is, to which its result is to be added.
@@ -276,12 +278,24 @@ impl Interrupted {
         let (done, expiry_ns, (borrowed, provisional)) = (self.done, self.expiry_ns, Default::default());
         let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
         let (length, wider_mask) = (None, None);
-        let mut resumed =
-            Resumed { nr, args, done, expiry_ns, is_expired: false, length, borrowed, provisional, relay, wider_mask };
+        let mut resumed = Resumed {
+            nr,
+            args,
+            done,
+            redone: 0,
+            expiry_ns,
+            is_expired: false,
+            length,
+            borrowed,
+            provisional,
+            relay,
+            wider_mask,
+        };
         if resumed.relay.is_some() {
             registers.orig_rax = libc::SYS_pause as u64;
         } else if let Some(whole) = self.whole.filter(|_| done > 0) {
-            let rest = whole.rest(thread, done, &mut resumed.borrowed, &mut resumed.provisional);
+            resumed.redone = if whole.begins_again(thread) { done } else { 0 };
+            let rest = whole.rest(thread, done - resumed.redone, &mut resumed.borrowed, &mut resumed.provisional);
             (registers.orig_rax, args) = rest.map_or((libc::SYS_sched_yield as u64, args), |args| (nr, args));
         } else if self.done > 0 {
             let whole = Transfer::new(thread, nr, args);
@@ -366,7 +380,7 @@ impl Resumed {
         registers.orig_rax = self.nr;
         registers.set_args(self.args);
         if self.done > 0 {
-            registers.rax = self.done + result.max(0) as u64;
+            registers.rax = self.done + (result.max(0) as u64).saturating_sub(self.redone);
         }
         if let Some(address) = self.length.filter(|_| result > 0) {
             let [sent] = thread.read_words(address).unwrap_or_default();

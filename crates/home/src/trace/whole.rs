@@ -7,10 +7,14 @@
 #![allow(non_upper_case_globals)]
 
 use std::mem::offset_of;
+use std::os::fd::{AsFd, OwnedFd};
 
-use libc::{SYS_copy_file_range, SYS_io_getevents, SYS_io_uring_enter, SYS_recvmmsg, SYS_recvmsg, SYS_sendfile};
+use libc::{SYS_copy_file_range, SYS_io_getevents, SYS_io_uring_enter, SYS_sendfile};
+use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg};
 use roam_abi::cpu::{PAGE, Registers, bytes_of};
+use roam_os::sockets::has_peek_offset;
 use roam_os::tracee::Tracee;
+use rustix::net::{AddressFamily, sockopt};
 
 use super::control::received_descriptors;
 use super::spare_memory::Borrowed;
@@ -62,7 +66,7 @@ impl WholeCall {
                 let has_time = !thread.read_words(args[4]).is_ok_and(|left| left == [0, 0]);
                 done < u64::from(args[2] as u32) && args[3] as i32 & libc::MSG_WAITFORONE == 0 && has_time
             }
-            SYS_recvmsg => self.awaits_more_bytes(thread, done),
+            SYS_recvfrom | SYS_recvmsg => self.awaits_more_bytes(thread, done),
             SYS_copy_file_range | SYS_sendfile => self.transfer(thread).rest(done).is_some(),
             _ => false,
         }
@@ -79,13 +83,32 @@ impl WholeCall {
         transfer
     }
 
-    /// Bytes that come with descriptors end a receipt.
+    fn receipt_flags(&self) -> i32 {
+        match self.nr {
+            SYS_recvfrom => self.args[3] as i32,
+            SYS_recvmsg => self.args[2] as i32,
+            _ => 0,
+        }
+    }
+
+    /// Its socket, if the call is a peek.
+    fn peeked_socket(&self, thread: &Tracee) -> Option<OwnedFd> {
+        (self.receipt_flags() & libc::MSG_PEEK != 0).then(|| self.transfer(thread).socket())?
+    }
+
+    /// Whether it has taken nothing, so that its rest is the whole call once more.
+    pub fn begins_again(&self, thread: &Tracee) -> bool {
+        self.peeked_socket(thread).is_some_and(|socket| !has_peek_offset(socket.as_fd()))
+    }
+
+    /// Bytes that come with descriptors end a receipt, and on a Unix socket any bytes end a peek.
     fn awaits_more_bytes(&self, thread: &Tracee, done: u64) -> bool {
-        let as_plain =
-            Transfer { thread, nr: libc::SYS_recvfrom, args: [self.args[0], 0, done + 1, self.args[2], 0, 0] };
+        let flags = (self.receipt_flags() & !libc::MSG_PEEK) as u64;
+        let as_plain = Transfer { thread, nr: SYS_recvfrom, args: [self.args[0], 0, done + 1, flags, 0, 0] };
         self.transfer(thread).rest(done).is_some()
             && as_plain.is_short(done)
-            && received_descriptors(thread, self.nr as u64, &self.args, done).is_empty()
+            && self.peeked_socket(thread).is_none_or(|socket| sockopt::socket_domain(socket) != Ok(AddressFamily::UNIX))
+            && (self.nr == SYS_recvfrom || received_descriptors(thread, self.nr as u64, &self.args, done).is_empty())
     }
 
     /// The arguments that do what is left. What has to be changed in the program's memory is `borrowed` until the call ends.
@@ -105,7 +128,7 @@ impl WholeCall {
             }
             SYS_recvmmsg => {
                 // It has left the interruption on its socket, as an error for the next call.
-                let _ = rustix::net::sockopt::socket_error(self.transfer(thread).socket()?);
+                let _ = sockopt::socket_error(self.transfer(thread).socket()?);
                 args[1] += done * size_of::<libc::mmsghdr>() as u64;
                 args[2] = u64::from(args[2] as u32).checked_sub(done)?;
             }
