@@ -98,10 +98,12 @@ At first the last image of a draft brought its pages too. The fault matrix found
 then still say `Ready`, and take the process with it. A move with only one image has that window, between `Build` and `Run`.
 
 ## A write that is lost
+**Cured since: see [cause-stale-guard-marks.md](cause-stale-guard-marks.md).** This is the search as it stood before.
+
 `precopy::no_change_to_memory_is_missed` failed once, in a whole `make test`. `restless` ended with status 1 on a host, just after it had arrived from home and found all its pages right. Its message was lost, and the harness now prints it.
 It did not fail again in five runs of the test, or in 2,280 further moves, some with forty times the rate of changes and on busy cores.
 
-With five such jobs at once on nodes of one core, **a write was lost in 7 of 11,400 moves. This is open.** Each time the process was leaving home.
+With five such jobs at once on nodes of one core, **a write was lost in 7 of 11,400 moves.** Each time the process was leaving home.
 The last write to one or two anonymous pages was missing, made 60 to 210 ms before the end of the move. Most of those pages had been written in the round before as well.
 
 | probe | result |
