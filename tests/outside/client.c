@@ -435,6 +435,109 @@ static void imports(void) {
   for (int i = 0; i < 10; i++) spawn("+imports:0:2");
   while (reap()) {}
 }
+// A hoarder replaces, renames, bars and removes the files of its own den, and the den itself. It keeps files open through all that, changes its
+// limit on descriptors, and at times uses up the last. A model says what each call must give, down to the number of a descriptor.
+enum { NOOKS = 6, SLOTS = 200, FOREIGN = -1 };
+static struct {
+  struct { word edition, is_barred; } files[4096];
+  struct { long file; word position; } slots[SLOTS];
+  long nooks[NOOKS], made, wing, is_barred, limit; // a nook or a slot has the number of a file, or 0
+} den;
+static word words_of(long file) { return 2 + den.files[file].edition % (file % 8 ? 2000 : 60000); }
+static char *in_den(char *path, long wing, long nook) { return sprintf(path, nook < 0 ? "%s.den%ld" : "%s.den%ld/%ld", process, wing, nook), path; }
+static void edit(int slot, long file) {
+  den.files[file].edition = mix(++me.random);
+  for (word i = 0; i < words_of(file); i++) me.buffer[i] = den.files[file].edition + i;
+  WHOLE(write(slot, me.buffer, 8 * words_of(file)), 8 * words_of(file)), MUST(close(slot));
+}
+static void check_edition(const word *words, long file, word from, word count) {
+  word right = 0;
+  while (right < count && words[right] == den.files[file].edition + from + right) right++;
+  CHECK("F8", right == count, "word %lu of file %ld is not of its edition", from + right, file);
+}
+static long free_slot(void) {
+  long slot = 0;
+  while (slot < SLOTS && den.slots[slot].file) slot++;
+  return slot;
+}
+static void let_go(long slot) {
+  if (den.slots[slot].file > 0) MUST(close(slot)), den.slots[slot].file = 0;
+}
+static int gives(long got, long right, int error, const char *call, const char *path) {
+  int found = got < 0 ? errno : 0;
+  if (!CHECK("F8", found == error && (error || got == right), "%s of %s gave %ld and errno %d, for %ld and errno %d", call, path, got, found, right, error)) _exit(98);
+  return !error;
+}
+static void read_on(long slot) {
+  long file = den.slots[slot].file;
+  if (file <= 0) return;
+  struct stat status;
+  word size = words_of(file), at = den.slots[slot].position, asked = 1 + below(size), count = at >= size ? 0 : asked < size - at ? asked : size - at;
+  gives(read(slot, me.buffer, 8 * asked), 8 * count, 0, "read", "an open file"), check_edition(me.buffer, file, at, count), den.slots[slot].position += count;
+  MUST(fstat(slot, &status)), CHECK("F8", status.st_size == 8 * size && (!(status.st_mode & S_IRUSR)) == den.files[file].is_barred, "descriptor %ld has an old status", slot);
+}
+enum { STAT, ACCESS, LIST, MAP, KEEP, READ };
+static void look_in_den(int way) {
+  char path[80];
+  struct stat status;
+  long wing = den.wing ^ !below(12), nook = way == LIST ? -1 : (long)below(NOOKS), file = way == LIST ? 0 : den.nooks[nook], slot = free_slot();
+  int error = way > ACCESS && slot >= den.limit ? EMFILE : wing != den.wing ? ENOENT : den.is_barred ? EACCES : way == LIST ? 0
+              : !file ? ENOENT : way != STAT && den.files[file].is_barred ? EACCES : 0;
+  in_den(path, wing, nook);
+  if (way == STAT) {
+    if (gives(stat(path, &status), 0, error, "stat", path))
+      CHECK("F8", status.st_size == 8 * words_of(file) && (!(status.st_mode & S_IRUSR)) == den.files[file].is_barred, "%s has an old status", path);
+  } else if (way == ACCESS) gives(access(path, R_OK), 0, error, "access", path);
+  if (way <= ACCESS || slot == SLOTS || !gives(open(path, O_RDONLY | O_CLOEXEC | (way == LIST ? O_DIRECTORY : 0)), slot, error, "open", path)) return;
+  if (way == LIST) {
+    long listed = 0, present = 0;
+    for (long size; (size = MUST(getdents64(slot, me.buffer, 32768)));)
+      for (struct dirent64 *entry = (void *)me.buffer; (char *)entry < (char *)me.buffer + size; entry = (void *)entry + entry->d_reclen)
+        listed += isdigit(entry->d_name[0]) ? 1 << atoi(entry->d_name) : 0;
+    for (int i = 0; i < NOOKS; i++) present += !!den.nooks[i] << i;
+    CHECK("F8", listed == present, "%s lists the files %#lx, and has %#lx", path, listed, present), MUST(close(slot));
+    return;
+  }
+  den.slots[slot].file = file, den.slots[slot].position = 0;
+  word *mapped = way == MAP ? (word *)MUST(mmap(0, 8 * words_of(file), PROT_READ, MAP_PRIVATE, slot, 0)) : (read_on(slot), NULL);
+  if (way != KEEP) let_go(slot);
+  if (mapped) check_edition(mapped, file, 0, words_of(file)), MUST(munmap(mapped, 8 * words_of(file)));
+}
+static void change_den(int may_rewrite) {
+  char path[80], other[80];
+  long nook = below(NOOKS), target = below(NOOKS), file = den.nooks[nook], way = den.is_barred ? 0 : below(10), can_open = free_slot() < den.limit;
+  in_den(path, den.wing, way < 2 ? -1 : nook);
+  if (way == 0) MUST(chmod(path, (den.is_barred ^= 1) ? 0 : 0755));
+  else if (way == 1) MUST(rename(path, in_den(other, den.wing ^= 1, -1)));
+  else if (way == 2 && file) MUST(chmod(path, (den.files[file].is_barred ^= 1) ? 0200 : 0644));
+  else if (way == 3 && file) MUST(unlink(path)), den.nooks[nook] = 0;
+  else if (way == 4 && file) MUST(rename(path, in_den(other, den.wing, target))), den.nooks[nook] = 0, den.nooks[target] = file;
+  else if (way < 7 && file && can_open && may_rewrite) edit(MUST(open(path, O_WRONLY | O_TRUNC)), file);
+  else if (can_open) edit(MUST(open(in_den(other, den.wing, NOOKS), O_WRONLY | O_CREAT, 0644)), den.nooks[nook] = ++den.made), MUST(rename(other, path));
+}
+static void hoard(int may_rewrite) {
+  struct rlimit limit;
+  if (!me.step) {
+    MUST(mkdir(in_den((char[80]){0}, 0, -1), 0755)), MUST(getrlimit(RLIMIT_NOFILE, &limit)), den.limit = limit.rlim_cur;
+    for (int slot = 0; slot < 32; slot++) den.slots[slot].file = fcntl(slot, F_GETFD) < 0 ? 0 : FOREIGN;
+    while (den.made < NOOKS) change_den(0);
+  }
+  for (int i = 0; i < 60; i++) {
+    long way = below(600);
+    if (way < 540) look_in_den(way < 20 ? KEEP : way < 300 ? READ : way % KEEP);
+    else if (way < 580) read_on(below(16)), let_go(below(16));
+    else if (way < 596) change_den(may_rewrite);
+    else MUST(getrlimit(RLIMIT_NOFILE, &limit)), limit.rlim_cur = den.limit = below(2) ? 1000 : 4 + below(below(2) ? 20 : SLOTS - 5), MUST(setrlimit(RLIMIT_NOFILE, &limit));
+  }
+  if (den.is_barred) change_den(0);
+  int fills = den.limit < SLOTS && !below(5);
+  for (int i = 0; fills && i < 2 * den.limit + 20; i++) look_in_den(KEEP);
+  beat(12);
+  for (int slot = 0; fills && slot < SLOTS; slot++) read_on(slot), slot < 8 ? look_in_den(below(READ + 1)) : let_go(slot);
+}
+static void hoards(void) { hoard(0); } // nothing changes in place, so it must be recovered
+static void rewrites(void) { hoard(1); }
+
 // `table` begins as /home/data. The user's revision n stores n in one word of it, and is then announced in `revised`.
 static void table(void) {
   static int file, revised;
@@ -712,7 +815,7 @@ static const struct { const char *name; void (*act)(void); } HABITS[] = {
     HABIT(timers), HABIT(clocks), HABIT(sleeps), HABIT(reader), HABIT(renamed), HABIT(grow), HABIT(populate), HABIT(threads), HABIT(forks), HABIT(execs),
     HABIT(spawns), HABIT(ticking), HABIT(heap), HABIT(memmap), HABIT(team), HABIT(looks), HABIT(entropy),
     HABIT(rain), HABIT(pidfds), HABIT(doomed), HABIT(guarded), HABIT(large), HABIT(browses),
-    HABIT(imports), HABIT(table), HABIT(turns), HABIT(pool), HABIT(races)};
+    HABIT(imports), HABIT(table), HABIT(turns), HABIT(pool), HABIT(races), HABIT(hoards), HABIT(rewrites)};
 
 static void work(const char *spec) {
   char name[20], state[200];

@@ -10,7 +10,7 @@ LOST, KILLED, NEVER = -30, -9, float("inf")
 PROMISES = re.findall(r"^\| ([A-Z]\d+) \|", (pathlib.Path(__file__).resolve().parents[2] / "docs/promise-list.md").read_text(), re.M)
 # The habits that recovery.md does not promise to recover, and the reasons that it gives for each.
 UNRECOVERED = {"handler": "replay", "entropy": "replay", "races": "replay", "timers": "replay|timer", "unknown": "replay|timer|changed",
-               "reader": "changed", "browses": "changed", "table": "changed"}
+               "reader": "changed", "browses": "changed", "table": "changed", "rewrites": "changed"}
 RULES = []
 rule = RULES.append
 
@@ -402,25 +402,45 @@ def an_outage_loses_nothing(r):
                 r.check("V10", sum(bool(faults) for node, faults in others.items() if node != home) > 1, process, f"{r.when(event.time)}: {event.reason}")
 
 
+def bodies_at(process, outage):
+    return {(it.node, it.pid) for it in process.sights if outage.start - 1 <= it.at <= outage.sure + 1}
+
+
+def check_rejoining(r, promise, process, outage, is_alike):
+    home, end, bodies = process.home, outage.end + 10, bodies_at(process, outage)
+    if not r.run.recover or len(bodies) != 1 or (node := min(bodies)[0]) == home or outage.until < outage.sure + 7:
+        return
+    others = [it for it in r.harms(node, home, outage.start - 10, end) if not is_alike(it)]
+    whole = max((it.time for it in process.events("recovered") if it.time < outage.sure), default=0)
+    losses, returns = (sum(whole < it.time < outage.sure for it in process.events(kind)) for kind in ("recovering", "rejoined"))  # more, if this body is a replay
+    if others or r.struck("crash pause daemon keeper", home, outage.start - 10, end) or losses > returns:
+        return
+    signs = [f"was {it.kind} {r.when(it.time)}: {it.reason}" for it in process.events("recovered") + process.events("lost") if outage.sure < it.time < end]
+    signs += [f"computed again on {new.node} {r.when(new.at)}" for old, new in process.reruns if outage.sure < new.at < end and (old.node, old.pid) in bodies]
+    r.check(promise, not signs, process, lambda: f"it was on {node} when that was cut off from its home {r.when(outage.sure)} for {outage.until - outage.sure:.0f} s, and {signs[0]}")
+
+
 @rule
 def bodies_sit_out_an_outage(r):
     for outage in [it for it in r.faults if hasattr(it, "outage")]:
         for process in (it for it in r.processes.values() if it.home == outage.node and it.ended() > outage.sure):
-            home, end = process.home, outage.end + 10
-            bodies = {(it.node, it.pid) for it in process.sights if outage.start - 1 <= it.at <= outage.sure + 1}
-            if any(node != home for node, _ in bodies) and outage.until > outage.sure + 7:
+            home = process.home
+            if any(node != home for node, _ in bodies_at(process, outage)) and outage.until > outage.sure + 7:
                 late = [it for it in process.runs if it.node != home and outage.sure + 6 < it.since and it.at < outage.until and (r.run.recover or not r.struck("pause", it.node, outage.start, it.at))]
                 r.check("V14", not late, process, lambda: f"its home was cut off {r.when(outage.sure)}, and it computed on {late[-1].node} {r.when(late[-1].since)}")
-            if not r.run.recover or len(bodies) != 1 or (node := min(bodies)[0]) == home or outage.until < outage.sure + 7:
-                continue
-            others = [it for it in r.harms(node, home, outage.start - 10, end) if not (hasattr(it, "outage") and it.node == home)]
-            whole = max((it.time for it in process.events("recovered") if it.time < outage.sure), default=0)
-            losses, returns = (sum(whole < it.time < outage.sure for it in process.events(kind)) for kind in ("recovering", "rejoined"))  # more, if this body is a replay
-            if others or r.struck("crash pause daemon keeper", home, outage.start - 10, end) or losses > returns:
-                continue
-            signs = [f"was {it.kind} {r.when(it.time)}: {it.reason}" for it in process.events("recovered") + process.events("lost") if outage.sure < it.time < end]
-            signs += [f"computed again on {new.node} {r.when(new.at)}" for old, new in process.reruns if outage.sure < new.at < end and (old.node, old.pid) in bodies]
-            r.check("V12", not signs, process, lambda: f"it was on {node} when its home was cut off {r.when(outage.sure)} for {outage.until - outage.sure:.0f} s, and {signs[0]}")
+            check_rejoining(r, "V12", process, outage, lambda it: hasattr(it, "outage") and it.node == home)
+
+
+@rule
+def bodies_sit_out_an_outage_of_half_the_hosts(r):
+    """A job's hosts cannot be seen from outside. But if it has bodies on all that are cut off, those are three or more, and half."""
+    for outage in [it for it in r.faults if len(getattr(it, "behind", [])) >= 3]:
+        for job in r.jobs:
+            frozen = {it: nodes for it in job.processes.values() if len(nodes := {node for node, _ in bodies_at(it, outage)}) == 1 and it.ended() > outage.sure + 7}
+            is_alone = all(hasattr(it, "behind") and it.end > outage.start > it.start - 1 for node in outage.behind for it in r.harms(node, job.home, outage.start - 10, outage.end))
+            if is_alone and all({node} in frozen.values() for node in outage.behind):
+                for process in (it for it, nodes in frozen.items() if nodes == {outage.node}):
+                    check_rejoining(r, "V16", process, outage, lambda it: it is outage)
 
 
 # ---- What users are told ----

@@ -99,10 +99,11 @@ SPOILS = [
     ("V10", "outages that count as losses", notes(lambda note, r: note["kind"] == "fault" and "outage" not in note or note["kind"] == "event" and note["event"]["kind"] == "recovered"
                                                   and note["event"].update(kind="lost", reason="it could not be recovered: it was lost 3 times") or None)),
     ("V12", "replays after an outage", notes(lambda note, r: note["kind"] == "event" and note["event"]["kind"] == "rejoined" and note["event"].update(kind="recovered") or None)),
+    ("V16", "replays after an outage of half the hosts", notes(lambda note, r: note["kind"] == "event" and note["event"]["kind"] == "rejoined" and note["event"].update(kind="recovered") or None)),
     ("V14", "bodies that run through an outage", ghost(lambda it: True)),
     ("C15", "a lost update", swap("log", rb"pool-counter value=2$", b"pool-counter value=1")),
     ("U12", "questions without an answer", notes(lambda note, r: note["kind"] == "asked" and note.update(status=-1) or None)),
-    ("U14", "unfinished processes without a word", notes(lambda note, r: note["kind"] == "event" and note["event"]["kind"] == "unfinished")),
+    ("U14", "unfinished processes without a word", notes(lambda note, r: note["kind"] == "event" and note["event"]["reason"].startswith("it was unfinished"))),
     ("C12", "orphans that never end", swap("log", rb" ended ", b" waited ", count=0)),
     ("V2", "recoveries that begin late", notes(nothing_after_crashes)),
     ("M1", "guests on a drained node", made_up("drain", node="n3", start=0, sure=0, until=1e10)),
