@@ -61,7 +61,7 @@ A signal does not wait for that: it brings the process home. The keeper keeps th
 `tests/cases/slow/on-nfs` tries Linux 6.1's own NFS 4.2 server in an emulated machine. A job with 512 reads sent 67 calls home, and none of five kinds of change was missed.
 
 ## What is left
-- **Open, by reading:** `FUSE_NOTIFY_STORE` changes a cached page in place, with no drop and no event. Private mappings have always missed it too.
+- `FUSE_NOTIFY_STORE` changes a cached page in place, so only [daemons that never use it](cause-stores-by-fuse-daemons.md) are trusted. Private mappings have always missed it.
 - Private mappings on a server still go by the status and by events, not by drops.
 - While home is short of memory and drops a file's pages all the time, its loans keep ending, and reads go home.
 - A mount without `allow_other` refuses the keeper's look, and a replay could not read a lent file again.

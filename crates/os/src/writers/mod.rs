@@ -2,6 +2,7 @@
 
 mod counter;
 mod drops;
+mod fuse;
 pub mod inspect;
 
 use std::fs::File;
@@ -11,6 +12,8 @@ use rustix::io::Errno;
 
 pub use self::counter::{count, is_mapped_for_stores};
 pub use self::drops::Drops;
+pub use self::fuse::fuse_never_stores;
+use crate::task::cached_status;
 
 const ZFS: i64 = 0x2fc1_2fc1;
 /// Those on which every writer is this kernel's, and is counted for as long as its descriptor or mapping lasts.
@@ -33,8 +36,10 @@ pub fn is_changed_only_here(file: impl AsFd) -> bool {
 
 /// Whether it is a server's file, whose mappings change only when this kernel drops its pages. The server may be asked.
 pub fn is_mapped_from_clients_cache(file: impl AsFd) -> bool {
+    let device = cached_status(file.as_fd(), "").map(|it| rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor));
+    let never_stores = |device| fuse_never_stores(std::process::id() as i32, device);
     rustix::fs::fstatfs(&file).is_ok_and(|system| match system.f_type {
-        libc::FUSE_SUPER_MAGIC => inspect::fuse_uses_cache(file.as_fd()),
+        libc::FUSE_SUPER_MAGIC => inspect::fuse_uses_cache(file.as_fd()) && device.is_ok_and(never_stores),
         kind => kind == libc::NFS_SUPER_MAGIC,
     })
 }

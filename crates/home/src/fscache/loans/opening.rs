@@ -68,6 +68,8 @@ impl Opening {
         let mount = procfs::mounts(pid.0)?.find(|mount| mount.id == inode.mount).context("it is on no mount")?;
         let (system, is_writable) = (System::of(&mount)?, flags.contains(OFlags::RDWR));
         ensure!(!is_writable || matches!(system, System::Disk | System::Tmpfs), "its writers cannot be counted");
+        let may_store = system == System::Fuse && !writers::fuse_never_stores(pid.0, inode.device);
+        ensure!(!may_store, "its daemon could overwrite cached pages unseen");
         let atime = if system.is_served() { Atime::Never } else { Atime::of(&mount) };
         ensure!(atime != Atime::Always, "each read sets its time of last access");
         let server = server_of(inode.device);
