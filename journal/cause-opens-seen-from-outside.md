@@ -38,10 +38,17 @@ By name the deputy needs no more room than the process had. If even that is gone
 ## The neighbour
 An entry is given only when the tasks of *all* that host's guests have acted on every write and limit so far. What a deputy has answered for a confined process now serves only its own body.
 
+## How long a descriptor can be missing
+The known issues once said: for as long as the guest does nothing else. That was not so, since a queue leaves after 100 ms; the case's part `idle` passed before any change. But in a rush the limit was in CPU time alone,
+so a guest that waited for a core or for a library had none. Now any unseen descriptor goes home once the process has used 3 to 6 ms of CPU time or fallen asleep, in a rush or not, and at the task's first turn after 100 ms.
+
 ## What remains, and why
 1. **The first file to stay open after a rush shows up to 6 ms of the process's time and a trip late**, to one who compares `/proc/PID/fd` with the process's clock readings. The reading has to be given before it is known whether the file will stay open,
    and any time before the deputy has it can be refuted. So only a trip for each module is exact. That is one line (`is_rush` in `unseen.rs`), and Python's starts would then be made at home again.
 2. **An onlooker who rewrites a file and then finds it open nowhere** may be wrong: a guest can have read the old bytes through its one unseen descriptor. Nothing lets the keeper delay a reader of `/proc`, so only a trip for each open is exact.
 3. **A hard limit at or below a number that has just been handed out loses the guest, where root lacks `CAP_SYS_RESOURCE`.** The packaged daemon has it. Every way to install a descriptor checks the limit of the process that gets it.
    Another process that shares the table could, but it would have to exist beforehand, and would show in listings and keep pipes open after a kill. [Memory has the same gap](cause-limits-of-two-kernels.md).
+   What else was weighed for it, by reading: a sharer that is made afterwards inherits the limit. `SCM_RIGHTS`, `pidfd_getfd`, `dup2` and seccomp's `ADDFD` all check the receiver's. A ring notes the limit when an open is submitted,
+   but it would have to wait in every deputy beforehand. So after the fact there is no cure. Beforehand there is one, which is to defer no open on such a home, at 2,400 trips for each start of scipy in place of 100.
+   It was not taken: the loss is reported as one, and the limit in question leaves a native process unable to open anything more.
 4. If a name has changed before the deputy opens it, the two sockets still show for a moment. From outside the job, `/proc/PID/maps` lacks a new mapping for 100 ms.

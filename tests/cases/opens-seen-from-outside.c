@@ -61,6 +61,10 @@ static int guest(const char *part) {
             for (spans[i].from = now(); (spans[i].to = now()) < spans[i].from + SPAN_NS;) continue;
         }
         return write(1, spans, sizeof spans) < 0;
+    } else if (!strcmp(part, "idle")) {
+        if (read(open("table", O_RDONLY), &byte, 1) != 1) return 1;
+        while (!is_signalled) continue;
+        return 0;
     } else if (!strcmp(part, "limited")) {
         return !(read(0, &byte, 1) == 1 && open("table", O_RDONLY) < 0 && errno == EMFILE);
     } else if (!strcmp(part, "squeezed")) {
@@ -113,6 +117,13 @@ int main(int count, char **words) {
     require(read(from_guest, &pid, sizeof pid) == sizeof pid, "the guest did not start");
     if (!strcmp(part, "listed")) {
         watch_descriptors(pid);
+    } else if (!strcmp(part, "idle")) {
+        char link[64];
+        sprintf(link, "/proc/%d/fd/%d", pid, FIRST_FREE);
+        int looks = 0;
+        while (access(link, F_OK) && ++looks < 2000) usleep(10000);
+        kill(pid, SIGUSR1);
+        require(looks < 2000, "the file never showed while the guest only computed");
     } else if (!strcmp(part, "limited")) {
         limit(pid, FIRST_FREE);
         require(write(to_guest, "x", 1) == 1, "the guest has gone");

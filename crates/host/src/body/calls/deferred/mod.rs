@@ -157,7 +157,7 @@ impl Body {
 
     /// To be called at each turn.
     pub fn send_deferred_if_due(&mut self) {
-        if self.is_open_in_rush() {
+        if self.is_open_in_rush() || self.deferring.unsent_open().is_some() {
             self.send_lasting_open();
         }
         let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns());

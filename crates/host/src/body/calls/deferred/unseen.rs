@@ -18,6 +18,8 @@ use crate::session::Meter;
 
 /// An open is short if the process uses no more CPU time than this before its `close`. Mapping a library takes about a quarter.
 const SHORT_NS: u64 = 3_000_000;
+/// However little CPU time its process gets, a descriptor goes home after this long.
+const LONGEST_UNSEEN_NS: u64 = 100_000_000;
 /// A rush lasts while opens are short, and less CPU time than this lies between them.
 const LONGEST_PAUSE_NS: u64 = 100_000_000;
 
@@ -28,8 +30,8 @@ pub struct Rush {
     opened_cpu_ns: u64,
     /// When the task wakes next, to look at that descriptor.
     look_ns: u64,
-    /// Whether it has looked at this one before.
-    has_looked: bool,
+    /// When it first looked at this one.
+    first_look_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,7 +73,7 @@ impl Body {
     pub(super) fn begin_unseen(&mut self, descriptor: i32) {
         let (cpu_ns, rush) = (self.meter(|meter| meter.cpu_ns()), &mut self.deferring.rush);
         rush.is_under_way &= cpu_ns < std::mem::replace(&mut rush.opened_cpu_ns, cpu_ns) + LONGEST_PAUSE_NS;
-        rush.has_looked = false;
+        rush.first_look_ns = None;
         let is_rush = rush.is_under_way;
         self.deferring.unseen = Some(Unseen { descriptor, queues_left: None, closes_clocks: false });
         self.close_clocks(!is_rush);
@@ -91,16 +93,20 @@ impl Body {
         self.deferring.unseen.is_some_and(|unseen| !unseen.closes_clocks)
     }
 
-    /// To be called at each turn while that holds. A wait for a core does not count, or siblings that share one would keep taking trips.
+    /// To be called at each turn while that holds, or the open is unsent. A short wait for a core does not count, or siblings that share one would keep taking trips.
     pub(super) fn send_lasting_open(&mut self) {
         let (now_ns, rush) = (monotonic_ns(), &mut self.deferring.rush);
         if now_ns < rush.look_ns {
             return;
         }
         rush.look_ns = now_ns + SHORT_NS;
-        let lasts = std::mem::replace(&mut rush.has_looked, true) && (!self.is_open_short() || self.is_asleep());
-        if lasts || self.session.alarms.set(now_ns + SHORT_NS, &self.handle.wakeup).is_err() {
-            self.deferring.rush.is_under_way = false;
+        let age_ns = now_ns - *rush.first_look_ns.get_or_insert(now_ns);
+        let lasts = age_ns > 0 && (!self.is_open_short() || self.is_asleep());
+        if lasts
+            || age_ns > LONGEST_UNSEEN_NS
+            || self.session.alarms.set(now_ns + SHORT_NS, &self.handle.wakeup).is_err()
+        {
+            self.deferring.rush.is_under_way &= !lasts;
             self.close_clocks(true);
             self.send_deferred();
         }
