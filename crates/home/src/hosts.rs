@@ -35,7 +35,6 @@ const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A listing waits this long for a host, and then shows its last report.
 const USAGE_PATIENCE: Duration = Duration::from_millis(25);
 const SEEKING_PAUSE: Duration = Duration::from_secs(1);
-const MOST_RELAYS: usize = 4096;
 const MOST_FILES_AT_ONCE: usize = 32;
 
 /// Reserves room on `node`, or on any node but `avoid`, and makes sure of a link to it.
@@ -350,24 +349,18 @@ impl Listener {
 
     fn on_holding(&self, file: FileId, holding: Holding) {
         let (mut relays, peer) = (self.job.relays.borrow_mut(), self.host.peer.clone());
-        // A forgotten relay only means that home sends a file once more.
-        if relays.len() >= MOST_RELAYS {
-            relays.clear();
-        }
-        let relay = relays.entry(file).or_default();
+        let name = |source| self.host.outbox.send(ToHost::Delivery(file, Delivery::Source(source)));
         match holding {
-            Holding::Wants => self.host.outbox.send(ToHost::Delivery(file, Delivery::Source(relay.wants(peer)))),
-            Holding::Has => relay.has(peer),
-            Holding::Lacks => relay.lacks(&peer),
+            Holding::Wants => name(relays.wants(file, peer)),
+            Holding::Waits => relays.hurry(file, &peer).into_iter().map(Some).for_each(name),
+            Holding::Has => relays.has(file, peer),
+            Holding::Lacks => relays.lacks(file, &peer),
         }
     }
 
     fn lose(&self, reason: String) {
         self.job.hosts.borrow_mut().remove(&self.host.peer.node);
-        self.job.relays.borrow_mut().retain(|_, relay| {
-            relay.lacks(&self.host.peer);
-            !relay.is_empty()
-        });
+        self.job.relays.borrow_mut().forget(&self.host.peer);
         if self.guests().next().is_some() {
             self.job.daemon.send(FromKeeper::Lost(self.host.peer.node.clone()));
         }

@@ -12,11 +12,10 @@ use roam_net::pages::PageTransport;
 use roam_os::confine::Relays;
 use roam_os::locked::Locked;
 use roam_os::tracer::Tracer;
-use roam_protocol::image::FileId;
 use roam_protocol::job_file::Invocation;
 use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::local::{FromKeeper, KeeperSpec, NoRoom, Reservation, Wish};
-use roam_protocol::relay::Relay;
+use roam_protocol::relay;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot};
 
@@ -67,7 +66,7 @@ pub struct Job {
     pub links: Links,
     /// Those to which it has a link.
     pub hosts: Locked<HashMap<NodeId, Arc<Host>>>,
-    pub relays: Locked<HashMap<FileId, Relay<Peer>>>,
+    pub relays: Locked<relay::Relays<Peer>>,
     pub transport: PageTransport,
     /// Set if its processes are to be recovered, once it has been seized.
     pub store: OnceLock<Arc<Store>>,

@@ -28,6 +28,8 @@ pub struct Blob {
     filled: watch::Sender<Option<u64>>,
     /// It has been seen to fill much more slowly than the one that fed it.
     lags: AtomicBool,
+    /// While this is set, drawing it from a host ends after the next piece. One that was simply dropped could still be storing a piece.
+    pub changes_feeder: AtomicBool,
 }
 
 /// Where the bytes lie.
@@ -113,12 +115,26 @@ impl Blob {
             hasher.update(&place.read(offset, len)?);
         }
         let id = FileId { hash: hasher.finalize().into(), len, audience };
-        Ok(Self { id, place, hasher: Mutex::new(hasher), filled: watch::Sender::new(Some(len)), lags: false.into() })
+        Ok(Self {
+            id,
+            place,
+            hasher: Mutex::new(hasher),
+            filled: watch::Sender::new(Some(len)),
+            lags: false.into(),
+            changes_feeder: false.into(),
+        })
     }
 
     /// For bytes that have been named elsewhere. Whoever fetches them checks that.
     pub fn whole(id: FileId, place: Place) -> Self {
-        Self { id, hasher: Mutex::default(), place, filled: watch::Sender::new(Some(id.len)), lags: false.into() }
+        Self {
+            id,
+            hasher: Mutex::default(),
+            place,
+            filled: watch::Sender::new(Some(id.len)),
+            lags: false.into(),
+            changes_feeder: false.into(),
+        }
     }
 
     pub fn empty(id: FileId, place: Place) -> io::Result<Self> {
@@ -131,6 +147,7 @@ impl Blob {
             place,
             filled: watch::Sender::new(Some(0)),
             lags: false.into(),
+            changes_feeder: false.into(),
         })
     }
 

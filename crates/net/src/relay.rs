@@ -75,7 +75,7 @@ pub async fn draw(from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Resu
 
 pub(crate) async fn draw_on(thread: Thread, mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Result<()> {
     let (mut piece, mut fed, mut pace) = (Vec::new(), Instant::now(), None);
-    while blob.filled() < blob.id.len {
+    while blob.filled() < blob.id.len && !blob.changes_feeder.load(Ordering::Relaxed) {
         let receive = async {
             let len = u64::from(from.read_u32_le().await?);
             piece.resize((len <= FILE_PIECE_BYTES).then_some(len as usize).ok_or(io::ErrorKind::InvalidData)?, 0);

@@ -137,6 +137,8 @@ pub enum ToHome {
 pub enum Holding {
     /// Answered by `Source`.
     Wants,
+    /// It is still drawing from a host. Answered by `Source` only if there is a better one.
+    Waits,
     Has,
     Lacks,
 }

@@ -16,7 +16,7 @@ const LARGEST_PIECE_BYTES: u64 = 32 << 20;
 const TINY_PIECE_BYTES: u64 = 16 << 10;
 /// A larger file is fetched only when a body maps it.
 const LARGEST_EARLY_COPY_BYTES: u64 = 64 << 20;
-/// So many pieces are fetched side by side, and the files of as many.
+/// So many pieces are fetched side by side, and as many files, in the order in which they will be needed.
 pub const SIDE_BY_SIDE: usize = 3;
 
 impl Session {
@@ -52,14 +52,13 @@ impl Session {
         self.cache.borrow_mut().take_piece(entries);
         self.cache.borrow_mut().wake_waiters();
         // The follower is about to map these, and would wait for each in turn.
-        let session = self.clone();
-        tokio::task::spawn_local(async move {
-            let _turn = session.early_copies.acquire().await;
-            for id in copies {
-                session.open_file(id).await.ok()?;
-            }
-            Some(())
-        });
+        for id in copies {
+            let session = self.clone();
+            tokio::task::spawn_local(async move {
+                let _turn = session.early_copies.acquire().await;
+                session.open_file(id).await.is_ok()
+            });
+        }
     }
 
     pub(super) async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {

@@ -3,14 +3,18 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use roam_faults::blob_point;
 use roam_net::blob::Blob;
 use roam_net::channel::Outbox;
 use roam_net::relay;
+use roam_protocol::Peer;
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, FILE_HAS_CHANGED, FILE_PIECE_BYTES, Holding, ToHome};
 use tokio::sync::mpsc;
@@ -21,6 +25,8 @@ use crate::runner::Runner;
 const WINDOW: u64 = 4;
 /// Feeders that are tried in turn, before home.
 const MOST_FEEDERS: usize = 8;
+/// A host that is drawing asks so often for a better feeder. A change costs about a tenth of this.
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
 const GONE: &str = "the link to home is gone";
 
 /// What the caller knows of a blob.
@@ -68,10 +74,11 @@ impl Fetcher {
     /// Other hosts may be fed from the blob meanwhile, and again once it is offered. One caller at a time for each ID.
     pub async fn fill(&self, blob: &Arc<Blob>) -> anyhow::Result<()> {
         // There is room for what an earlier, failed fetch may still have on its way.
-        let (sender, deliveries) = mpsc::channel(2 * WINDOW as usize + 2);
+        let (sender, deliveries) = mpsc::channel(2 * WINDOW as usize + 4);
         self.fetches.borrow_mut().as_mut().context(GONE)?.insert(blob.id, sender);
         self.runner.registry.put(blob);
-        let fetched = self.fetch(blob, deliveries).await;
+        let (began, fetched) = (Instant::now(), self.fetch(blob, deliveries).await);
+        tracing::debug!(bytes = blob.id.len, took = ?began.elapsed(), is_whole = fetched.is_ok(), "a fetch has ended");
         self.fetches.borrow_mut().as_mut().map(|fetches| fetches.remove(&blob.id));
         fetched.inspect_err(|_| self.withdraw(blob))
     }
@@ -123,7 +130,8 @@ impl Fetcher {
                 Delivery::Piece { offset, bytes } => {
                     blob.store(offset, bytes.map_err(|reason| anyhow!(reason))?.into_vec()).await?
                 }
-                Delivery::Source(_) => bail!("home named a source twice"),
+                // A late answer to `Holding::Waits`.
+                Delivery::Source(_) => {}
             }
         }
         if was_relayed && !blob.is_true() {
@@ -146,9 +154,10 @@ impl Fetcher {
                     break source;
                 }
             };
+            tracing::debug!(bytes = blob.id.len, feeder = ?source.as_ref().map(|peer| &peer.node), "drawing");
             blob_point("drawing", blob.id.len).await;
-            let Some(peer) = source else { break };
-            let Err(error) = self.runner.transport.draw(peer.clone(), blob.clone()).await else { break };
+            let Some(mut peer) = source else { break };
+            let Err(error) = self.draw_from(&mut peer, blob, deliveries).await else { break };
             tracing::debug!(node = %peer.node, %error, "a relay failed");
             tokio::task::spawn_local(relay::step_out_unless_fed(Arc::downgrade(blob), blob.filled()));
             // After two silences, a process has waited long enough. If the feeder itself has no data, the whole chain would ask at once.
@@ -159,6 +168,33 @@ impl Fetcher {
         }
         blob_point("drawn", blob.id.len).await;
         Ok(())
+    }
+
+    /// Changes to another feeder whenever home knows a better one.
+    async fn draw_from(
+        &self,
+        feeder: &mut Peer,
+        blob: &Arc<Blob>,
+        deliveries: &mut mpsc::Receiver<Delivery>,
+    ) -> io::Result<()> {
+        loop {
+            let (mut drawing, mut better) = (pin!(self.runner.transport.draw(feeder.clone(), blob.clone())), None);
+            let drawn = loop {
+                tokio::select! {
+                    drawn = &mut drawing => break drawn,
+                    Some(Delivery::Source(Some(peer))) = deliveries.recv() => {
+                        blob.changes_feeder.store(true, Relaxed);
+                        better = Some(peer);
+                    }
+                    () = tokio::time::sleep(BETWEEN_QUESTIONS) => self.tell(blob, Holding::Waits),
+                }
+            };
+            blob.changes_feeder.store(false, Relaxed);
+            match better {
+                Some(better) if blob.filled() < blob.id.len => *feeder = better,
+                _ => return drawn,
+            }
+        }
     }
 
     fn is_relayed(&self, blob: &Blob) -> bool {
