@@ -88,7 +88,7 @@ impl Job {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         identity.read_files_in_background();
         let inotify = Arc::<Inotify>::default();
-        let files = Arc::new(Files::new(inotify.clone()));
+        let files = Arc::new(Files::new(inotify.clone(), spec.recovery.is_some()));
         let cache =
             Arc::new(CacheServer::new(inotify, files.clone(), spec.recovery.is_some(), spec.options.looks_ahead));
         let links = Links::new(link::Shared {

@@ -56,6 +56,8 @@ pub struct Files {
     registry: BlobRegistry,
     pub audiences: Audiences,
     began: SystemTime,
+    /// A replay cannot do without a file, as a move can.
+    is_for_replays: bool,
 }
 
 /// The hash of a file that has been watched since before it was read. It holds no descriptor.
@@ -67,7 +69,7 @@ struct Known {
 }
 
 impl Files {
-    pub fn new(inotify: Arc<Inotify>) -> Self {
+    pub fn new(inotify: Arc<Inotify>, is_for_replays: bool) -> Self {
         let (servers, known, sources, stores, invented, registry, audiences) = Default::default();
         Self {
             watches: Watches::new(inotify),
@@ -79,6 +81,7 @@ impl Files {
             registry,
             audiences,
             began: SystemTime::now(),
+            is_for_replays,
         }
     }
 
@@ -106,20 +109,24 @@ impl Files {
             let _ = held.place_canary(0..PAGE).await;
         }
         if let Some(id) = known.id.get() {
-            return Ok(self.add_source(*id, held));
+            return self.add_source(*id, held, &version).await;
         }
         // A task of its own goes on when this process gives up, so that a slow file is ready for the next try.
         let (files, mapped) = (self.clone(), file.clone());
         let reading = tokio::spawn(async move { known.id.get_or_try_init(|| files.read(&mapped, len)).await.copied() });
         let id = file.server.unless_stalled(len, async { reading.await? }).await;
-        Ok(self.add_source(id.with_context(|| doing("reading"))?, held))
+        self.add_source(id.with_context(|| doing("reading"))?, held, &version).await
     }
 
-    fn add_source(&self, id: FileId, held: Arc<Held>) -> Arc<Source> {
+    async fn add_source(&self, id: FileId, held: Arc<Held>, version: &Version) -> anyhow::Result<Arc<Source>> {
         if held.copied.replace(Some(id)).is_some_and(|earlier| earlier.hash != id.hash) {
             self.watches.end(held.file.identity);
         }
-        self.sources.add(id, held)
+        let source = self.sources.add(id, held);
+        if self.is_for_replays && !source.file().is_constant(version) {
+            source.keep_open().await.with_context(|| format!("opening {}", source.file().name().display()))?;
+        }
+        Ok(source)
     }
 
     /// Returns the place for its hash too, and its length. A hash is remembered only if every later write will be noticed,

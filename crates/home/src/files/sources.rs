@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use roam_net::blob::{Blob, Place};
 use roam_os::locked::Locked;
@@ -28,7 +28,9 @@ pub struct Source {
     pub held: Arc<Held>,
     /// Only while a host fetches it, since FUSE hides a deleted file that is open.
     open: Locked<Option<Arc<Remote<Blob>>>>,
-    _counted: Arc<()>,
+    /// See `keep_open`. Its descriptor counts as one more source.
+    kept: OnceLock<(Arc<Remote<Blob>>, Arc<()>)>,
+    counted: Arc<()>,
 }
 
 impl Sources {
@@ -41,7 +43,8 @@ impl Sources {
         twins.retain(|source| source.strong_count() > 0);
         let same = twins.iter().filter_map(Weak::upgrade).find(|source| Arc::ptr_eq(&source.held, &held));
         same.unwrap_or_else(|| {
-            let source = Arc::new(Source { id, held, open: Locked::default(), _counted: self.counter.clone() });
+            let (open, kept) = Default::default();
+            let source = Arc::new(Source { id, held, open, kept, counted: self.counter.clone() });
             twins.push(Arc::downgrade(&source));
             source
         })
@@ -89,15 +92,26 @@ impl Source {
         if is_constant { Ok(()) } else { self.held.place_canary(offsets).await }
     }
 
+    /// From now on it can be read whatever its mode becomes, as its mappings can. A server would hide it once it is deleted.
+    pub(super) async fn keep_open(&self) -> io::Result<()> {
+        if self.kept.get().is_none() && self.file().server.is_local() {
+            let _ = self.kept.set((self.open().await?, self.counted.clone()));
+        }
+        Ok(())
+    }
+
     pub async fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
-        let (id, file, server) = (self.id, self.file().clone(), &self.file().server);
-        let open = move || Ok(Blob::whole(id, Place::file(file.open()?, id.len)));
-        let blob = match self.open.take() {
+        let blob = match self.open.take().or_else(|| Some(self.kept.get()?.0.clone())) {
             Some(blob) => blob,
-            None => server.unless_stalled(0, server.open(open)).await?,
+            None => self.open().await?,
         };
         let piece = blob.clone().with(move |blob| blob.piece(offset)).await?;
-        self.open.replace((offset + (piece.len() as u64) < id.len).then_some(blob));
+        self.open.replace((offset + (piece.len() as u64) < self.id.len).then_some(blob));
         Ok(piece)
+    }
+
+    async fn open(&self) -> io::Result<Arc<Remote<Blob>>> {
+        let (id, file, server) = (self.id, self.file().clone(), &self.file().server);
+        server.unless_stalled(0, server.open(move || Ok(Blob::whole(id, Place::file(file.open()?, id.len))))).await
     }
 }
