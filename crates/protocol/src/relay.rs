@@ -92,14 +92,17 @@ impl<Host: Clone + Eq + Hash> Relays<Host> {
         (holders, place)
     }
 
-    /// Among equals, the one that asked first is likely to be the fastest.
+    /// Of those that have all, the one that asked first is likely to be the fastest.
     fn choose(&self, file: FileId, may_feed: impl Fn(usize, &Holder<Host>) -> bool) -> Option<usize> {
         let holders = &self.holders[&file];
         let taken: HashSet<_> =
             holders.iter().filter(|it| !it.is_doubted).filter_map(|it| it.fed_by.as_ref()).collect();
-        let rank = |it: &Holder<Host>| (it.is_doubted, !it.has_all, self.loads.get(&it.host).copied().unwrap_or(0));
+        let rank = |&(at, it): &(usize, &Holder<Host>)| {
+            let load = self.loads.get(&it.host).copied().unwrap_or(0);
+            (it.is_doubted, !it.has_all, load, if it.has_all { at } else { holders.len() - at })
+        };
         let free = holders.iter().enumerate().filter(|(_, holder)| !taken.contains(&holder.host));
-        free.filter(|(at, holder)| may_feed(*at, holder)).min_by_key(|(_, holder)| rank(holder)).map(|(at, _)| at)
+        free.filter(|(at, holder)| may_feed(*at, holder)).min_by_key(rank).map(|(at, _)| at)
     }
 
     fn connect(&mut self, file: FileId, place: usize, feeder: Option<usize>) -> Option<Host> {
