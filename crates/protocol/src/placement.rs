@@ -73,6 +73,8 @@ impl WorkLeft {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub cores: u32,
+    /// Those that its processes there would keep busy now. Their use does not show that while others share the cores.
+    pub busy_cores: u32,
     /// The part of its fair share that it wants to have there. A node that cannot meet all claims divides its cores by these.
     pub fair_cores: f32,
     /// The memory that it expects to add to what it uses there now.

@@ -70,9 +70,10 @@ async fn watch(job: &Arc<Job>, around: Surroundings, own_cores: u32) -> Option<F
         sleep(WATCH / GLANCES).await;
         blocked.iter_mut().filter(|(pid, _)| is_in_transfer(**pid)).for_each(|(_, it)| *it += 1.0 / f64::from(GLANCES));
     }
-    let findings = account(job, &before, &Moment::of(job).await?, &blocked);
+    let mut findings = account(job, &before, &Moment::of(job).await?, &blocked);
     let idle_cores =
         (f64::from(around.idle_cores) + f64::from(own_cores) - findings.cores_filled_away).round().max(0.0);
+    findings.lack.limit_waits_to(findings.cores_unused_away + f64::from(around.idle_cores));
     let others_cores = (around.granted_cores - own_cores).min(around.others_cores);
     Some(Findings { around, idle_cores, others_cores, ..findings })
 }
@@ -137,9 +138,9 @@ fn is_in_transfer(deputy: Pid) -> bool {
 fn account(job: &Job, before: &Moment, after: &Moment, blocked: &HashMap<Pid, f64>) -> Findings {
     let seconds = (after.at - before.at).as_secs_f64();
     let per_second = |now: u64, then: u64| now.saturating_sub(then) as f64 / seconds;
-    let (hindrances, granted_away, do_hosts_lack_memory) = job.balancer.consult(|policy, now| {
+    let (hindrances, granted_away, cpu_away, do_hosts_lack_memory) = job.balancer.consult(|policy, now| {
         let hindrances = Vec::from_iter(after.processes.keys().map(|pid| policy.hindrance(now, *pid)));
-        (hindrances, policy.cores_on_hosts(), policy.do_hosts_lack_memory())
+        (hindrances, policy.cores_on_hosts(), policy.cpu_on_hosts(), policy.do_hosts_lack_memory())
     });
     let mut found = Findings {
         home_slots: job.spec.slots,
@@ -153,7 +154,7 @@ fn account(job: &Job, before: &Moment, after: &Moment, blocked: &HashMap<Pid, f6
         ..Findings::default()
     };
     let (mut wanted_away, mut old_cores, mut newborns) = (0.0, 0.0, 0.0);
-    let (mut glanced_waits, mut native_waits) = (0.0, 0.0);
+    let (mut got_away, mut glanced_waits, mut native_waits) = (0.0, 0.0, 0.0);
     for ((pid, now), hindrance) in after.processes.iter().zip(hindrances) {
         let then = before.processes.get(pid).filter(|then| Arc::ptr_eq(&then.record, &now.record));
         let got = then.map_or(0.0, |then| per_second(now.cpu_ns, then.cpu_ns) / 1e9);
@@ -174,6 +175,7 @@ fn account(job: &Job, before: &Moment, after: &Moment, blocked: &HashMap<Pid, f6
         if now.doing == Doing::Moving {
             (found.lack.moving, wanted_away) = (found.lack.moving + 1.0, wanted_away + 1.0);
         } else if now.body.is_some() {
+            got_away += got;
             wanted_away += (got + lacked + waited).max(now.runnable.min(1).into());
         } else if then.is_none() {
             newborns += f64::from(now.runnable);
@@ -191,6 +193,7 @@ fn account(job: &Job, before: &Moment, after: &Moment, blocked: &HashMap<Pid, f6
     }
     found.lack.waits *= 1.0 - native_waits / f64::max(glanced_waits, ASLEEP);
     found.lack.starts += (newborns - (found.cores - old_cores).max(0.0)).max(0.0);
+    found.cores_unused_away = (f64::from(cpu_away) - got_away).max(0.0);
     found.cores_filled_away = f64::from(granted_away).min(wanted_away);
     found
 }

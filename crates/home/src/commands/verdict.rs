@@ -21,6 +21,8 @@ pub struct Findings {
     /// On hosts: those that nobody has, and those that the job has and leaves empty.
     pub idle_cores: f64,
     pub cores_filled_away: f64,
+    /// The CPU time that its grants on hosts give in a second, and in which its processes do not compute.
+    pub cores_unused_away: f64,
     pub others_cores: u32,
     /// What its processes got, and what its keeper used.
     pub cores: f64,
@@ -55,6 +57,14 @@ pub struct Lack {
     pub threads: f64,
     /// Of all others.
     pub room: f64,
+}
+
+impl Lack {
+    /// A wait costs nothing while a sibling computes on the same core. Without it, the process would wait for that core.
+    pub fn limit_waits_to(&mut self, unused_cores: f64) {
+        let covered = (self.waits - unused_cores).max(0.0);
+        (self.waits, self.room) = (self.waits - covered, self.room + covered);
+    }
 }
 
 type Verdict = (Limit, String);
@@ -229,6 +239,17 @@ mod tests {
         assert_eq!(limit(queue), Limit::Cluster);
         assert_eq!(limit(|it| (it.lack.room, it.others_cores) = (1500.0, 100)), Limit::Share);
         assert_eq!(limit(|_| ()), Limit::None);
+    }
+
+    #[test]
+    fn waits_for_home_are_to_blame_only_if_they_leave_cores_unused() {
+        let with_unused = |cores| {
+            limit(|it| {
+                (it.cores, it.lack.waits, it.lack.room) = (2.8 - cores, 3.0, 2.0);
+                it.lack.limit_waits_to(cores);
+            })
+        };
+        assert_eq!([with_unused(0.1), with_unused(1.5)], [Limit::Cluster, Limit::RoundTrips]);
     }
 
     #[test]

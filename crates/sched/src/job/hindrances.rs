@@ -48,6 +48,12 @@ impl Scheduler {
         self.sites.iter().filter(|(place, _)| **place != Destination::Home).map(|(_, site)| site.cores()).sum()
     }
 
+    /// The CPU time that those give in a second, which is less if they are only parts of real ones.
+    pub fn cpu_on_hosts(&self) -> f32 {
+        let hosts = self.sites.iter().filter(|(place, _)| **place != Destination::Home);
+        hosts.map(|(_, site)| site.cores() as f32 * site.core_fraction().unwrap_or(1.0)).sum()
+    }
+
     /// Whether there are hosts with idle cores, but none with the memory for a waiting process.
     pub fn do_hosts_lack_memory(&self) -> bool {
         self.outlook.shortfall == Some(Shortfall::Memory)

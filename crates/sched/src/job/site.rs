@@ -90,6 +90,8 @@ pub(super) struct Usage {
     rate: f32,
     pub load: f32,
     demand: f32,
+    /// The same as `load`, of those that are runnable and do not mostly wait for home.
+    busy: f32,
     /// The part of `load` that only keeps too many callers from one core.
     padding: f32,
     /// The part of `demand` that is of processes which have just fallen asleep, and may only be in a slow call.
@@ -155,6 +157,7 @@ impl Usage {
             // Callers come back at random, so cores are all busy only if some of them queue.
             let steady = (meter.load - 0.75 * meter.waiting).max(meter.rate.min(meter.load));
             self.load += steady.max(meter.demand() / MOST_PER_CORE);
+            self.busy += if meter.is_runnable() && !meter.mostly_waits() { meter.load } else { 0.0 };
             self.padding += (meter.demand() / MOST_PER_CORE - steady).max(0.0);
             self.demand += meter.recent_demand;
             self.pausing += meter.recent_demand - meter.demand();
@@ -491,6 +494,7 @@ impl Site {
         let bytes = [growth_bytes, sleepers_growth_bytes, further_bytes].into_iter().fold(0, u64::saturating_add);
         Claim {
             cores,
+            busy_cores: cores.min(self.usage.busy.round() as u32),
             fair_cores: fair_cores.min(4.0 * cores as f32),
             bytes: bytes.max(if processes > 0 { SLACK_BYTES } else { 0 }),
             ..Claim::default()

@@ -479,6 +479,7 @@ impl Tenant {
     fn set_claim(&mut self, claim: Claim) {
         (self.claim, self.cores) = (claim, self.cores.min(claim.cores));
         self.limit_bytes = self.limit_bytes.min(self.used_bytes);
+        self.unused.limit_to(self.cores.saturating_sub(claim.busy_cores));
     }
 
     fn cores_in_use(&self) -> u32 {

@@ -31,6 +31,11 @@ impl Unused {
         self.idle = (time < PATIENCE && fewest > 0).then_some((time, fewest));
     }
 
+    /// The job wants the others again.
+    pub fn limit_to(&mut self, cores: u32) {
+        self.cores = self.cores.min(cores);
+    }
+
     pub fn used_cores(&self) -> f32 {
         self.used_cores
     }
