@@ -12,8 +12,9 @@ use roam_sim::score::Score;
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 fn main() {
-    let experiments: [(&str, fn()); 10] = [
+    let experiments: [(&str, fn()); 11] = [
         ("alone", alone),
+        ("wide", wide),
         ("waiting", waiting),
         ("herd", herd),
         ("six", six),
@@ -82,6 +83,36 @@ fn alone() {
         world.start(0, "ada", Workload { memory_bytes: (program.megabytes(megabytes) as u64) << 20, ..workload });
         let efficiency = world.finish(3600.0).map_or(0.0, |seconds| world.jobs[0].native_seconds / seconds);
         println!("  {program:?}, {tasks} x {seconds} s on {nodes} x {cores} cores: {efficiency:.3}; {}", world.counts);
+    }
+}
+
+/// One job on 504 cores of unequal speed, in one or two waves. Each line is the mean of four seeds.
+fn wide() {
+    use Program::*;
+    const NODES: usize = 63;
+    let short = [(Farm, 1008), (Scripts, 1008), (Table, 504), (Ticker, 504), (Ticker, 1008), (Imports, 1008)];
+    let jobs = short.map(|(program, tasks)| (program, tasks, 25.0)).into_iter();
+    for (program, tasks, seconds) in
+        jobs.chain([(Pool, 1512, 14.0), (Pipelines, 1008, 12.5), (Table, 504, 120.0), (Farm, 1512, 60.0)])
+    {
+        let play = |seed| {
+            let mut world = World::new(Cluster::of_cold_machines(NODES, seed));
+            let (workload, megabytes) = (Workload::of(program, tasks, seconds, 8 * NODES), program.megabytes(100));
+            world.start(0, "ada", Workload { memory_bytes: (megabytes as u64) << 20, ..workload });
+            world.run_for(15.0);
+            let guests = || (1..NODES).map(|node| world.jobs[0].running_on(node) as f64);
+            let (fewest, most) = (guests().fold(f64::MAX, f64::min), guests().fold(0.0, f64::max));
+            let took = 15.0 + world.finish(3600.0).expect("the job ends");
+            [world.jobs[0].native_seconds / took, world.counts.moves as f64 / tasks as f64, fewest, most]
+        };
+        let plays = std::thread::scope(|scope| {
+            [1, 2, 3, 4].map(|seed| scope.spawn(move || play(seed))).map(|thread| thread.join().expect("no panic"))
+        });
+        let [efficiency, moves, fewest, most] =
+            std::array::from_fn(|figure| plays.iter().map(|play| play[figure]).sum::<f64>() / 4.0);
+        println!(
+            "  {program}, {tasks} x {seconds} s: {efficiency:.3}; {moves:.2} moves each; {fewest:.0} to {most:.0} on a host after 15 s"
+        );
     }
 }
 

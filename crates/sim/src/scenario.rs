@@ -27,6 +27,10 @@ pub struct Cluster {
     pub speed_ratio: f64,
     /// A night's processes take this many times as long as they were booked for.
     pub slowness: f64,
+    /// A birth takes its launcher this many times as long as in the lab.
+    pub launch_slowness: f64,
+    /// Heavy starts mostly sleep for so long after a job has come to a host. On a few hosts, that is three times as long.
+    pub cold_for: Duration,
     /// Added to every report that travels by gossip.
     pub gossip_delay: Duration,
     /// The part of all datagrams that is lost.
@@ -69,6 +73,8 @@ impl Cluster {
             has_drag: false,
             speed_ratio: 1.0,
             slowness: 1.0,
+            launch_slowness: 1.0,
+            cold_for: Duration::ZERO,
             gossip_delay: Duration::ZERO,
             loss: 0.0,
             failing_moves: 0.0,
@@ -80,6 +86,20 @@ impl Cluster {
     /// The lab's desktops, on which few calls share a message, and bytes come no faster than the link.
     pub fn of_lab(nodes: usize, cores: u32, seed: u64) -> Cluster {
         Cluster { cores, byte_seconds: 1.3e-9, call_seconds: 135e-6, has_drag: true, ..Cluster::of(nodes, seed) }
+    }
+
+    /// Machines like those of journal/five-hundred-cores.md.
+    pub fn of_cold_machines(nodes: usize, seed: u64) -> Cluster {
+        Cluster {
+            nodes,
+            round_trip_seconds: 5e-3,
+            call_seconds: 60e-6,
+            speed_ratio: 1.5,
+            slowness: 1.0,
+            launch_slowness: 3.0,
+            cold_for: Duration::from_secs(8),
+            ..Cluster::of_virtual_machines(seed)
+        }
     }
 
     /// The twenty virtual machines of docs/benchmarks.md, as measured during a night.

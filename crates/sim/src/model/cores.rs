@@ -47,7 +47,8 @@ impl World {
         let mut serving = vec![0.0; self.jobs.len()];
         let mut guests: BTreeMap<usize, BTreeMap<usize, f64>> = BTreeMap::new();
         for (index, job) in self.jobs.iter().enumerate().filter(|(_, job)| job.ended.is_none()) {
-            own[job.home] += f64::from(job.is_launching()) + ((job.tracing.asked - job.tracing.done) / step).min(1.0);
+            let tracing = ((job.tracing.asked - job.tracing.done) / step).min(job.tracing_threads(&self.cluster));
+            own[job.home] += f64::from(job.is_launching()) + tracing;
             for process in job.processes.values().filter(|process| process.is_runnable(now)) {
                 let overhead = Overhead::of(process, job, &self.cluster);
                 if process.node == job.home {
@@ -96,6 +97,7 @@ impl World {
         let (now, step, speeds) = (self.now, self.cluster.step.as_secs_f64(), self.speeds());
         for (index, job) in self.jobs.iter_mut().enumerate().filter(|(_, job)| job.ended.is_none()) {
             let is_launching = job.is_launching();
+            let link_threads = LINK_THREADS.min(self.nodes[job.home].hardware.cores.into());
             let drag = if self.cluster.has_drag { job.workload.drag } else { 0.0 };
             let (mut processes, mut ended) = (std::mem::take(&mut job.processes), Vec::new());
             for (&pid, process) in &mut processes {
@@ -112,7 +114,7 @@ impl World {
                     process.served += used * overhead.served;
                     process.waited += used * overhead.waited;
                     process.queued += step * (1.0 - speed);
-                    job.keeper_cpu += used * overhead.served;
+                    job.keeper_cpu += used * overhead.served / link_threads;
                 }
                 if process.task.is_none() && !is_launching && process.lost_at.is_none() {
                     job.take_task(now, &self.cluster, process);
@@ -126,7 +128,7 @@ impl World {
             (job.processes, job.call_stretch) = (processes, job.next_call_stretch);
             ended.into_iter().for_each(|pid| job.end_process(pid));
             // Its keeper hears of a newborn before that runs.
-            job.launch(step * speeds.own[job.home]);
+            job.launch(step * speeds.own[job.home], &self.cluster);
             if is_launching {
                 job.queue_locked_until = now + POOL_PAUSE.max(3 * self.cluster.step);
             }

@@ -9,9 +9,11 @@ pub const MOVE_SECONDS: f64 = 3.5e-3;
 pub const WRAPPER_SECONDS: f64 = 12.5e-3;
 pub const SIGNAL_SECONDS: f64 = 0.5e-3;
 /// The same for each call of a heavy start that is made away, and for a whole one at home.
-pub const START_CALL_SECONDS: f64 = 0.134e-3;
+pub const START_CALL_SECONDS: f64 = 0.6e-3;
 pub const START_AT_HOME_SECONDS: f64 = 0.1;
 
+/// A job with more has a tracing thread for each of home's cores.
+pub const FEW_PROCESSES: usize = 32;
 /// They serve a job's calls at home.
 pub const LINK_THREADS: f64 = 4.0;
 
@@ -43,7 +45,9 @@ pub const FRESH_WORKER_BYTES: u64 = 1700 << 10;
 pub mod heavy_start {
     pub const SECONDS: f64 = 0.5;
     pub const READS: f64 = 1200.0;
-    pub const CALLS_AWAY: f64 = 2416.0;
+    pub const CALLS_AWAY: f64 = 98.0;
+    /// On a cold host it sleeps this many times as long as it computes.
+    pub const COLD_SLEEP: f64 = 40.0;
     pub const LIBRARY_BYTES: u64 = 30 << 20;
     /// What it leaves in memory, and the part of that which compression saves.
     pub const BYTES: u64 = 43 << 20;

@@ -1,4 +1,4 @@
-//! A job: its launcher, its tasks, what its program does with CPU time, and its keeper's one tracing thread.
+//! A job: its launcher, its tasks, what its program does with CPU time, and its keeper's tracing threads.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +38,7 @@ pub struct Job {
     pub(super) at_barrier: usize,
     /// The host that was the last to be sent its files.
     pub(super) last_warmed: Option<usize>,
+    pub(super) cold_until: BTreeMap<usize, Duration>,
     pub(super) queue_locked_until: Duration,
 }
 
@@ -93,6 +94,7 @@ impl Job {
             launcher: Launcher { in_hand, ..Launcher::default() },
             at_barrier: 0,
             last_warmed: None,
+            cold_until: BTreeMap::new(),
             queue_locked_until: world.now,
         }
     }
@@ -134,13 +136,18 @@ impl Job {
         has_work && self.ended.is_none() && self.processes.len() < self.workload.processes()
     }
 
-    /// Gives the launcher and the tracing thread so much CPU time each.
-    pub(super) fn launch(&mut self, seconds: f64) {
+    pub(super) fn tracing_threads(&self, cluster: &Cluster) -> f64 {
+        if self.processes.len() > costs::FEW_PROCESSES { cluster.hardware_of(self.home).cores.into() } else { 1.0 }
+    }
+
+    /// Gives the launcher and the tracing threads so much CPU time each.
+    pub(super) fn launch(&mut self, seconds: f64, cluster: &Cluster) {
         let (launch_seconds, birth_seconds) = match self.workload.has_wrapper {
             true => (costs::WRAPPER_LAUNCH_SECONDS, costs::BIRTH_SECONDS + costs::WRAPPER_SECONDS),
             false => (costs::LAUNCH_SECONDS, costs::BIRTH_SECONDS),
         };
-        let reach = self.tracing.done + seconds;
+        let launch_seconds = launch_seconds + (cluster.launch_slowness - 1.0) * costs::LAUNCH_SECONDS;
+        let reach = self.tracing.done + seconds * self.tracing_threads(cluster);
         if self.is_launching() && self.launcher.ticket <= reach {
             self.launcher.cpu += seconds;
             self.launcher.in_hand += seconds;
@@ -155,7 +162,8 @@ impl Job {
         }
         self.launcher.in_hand = self.launcher.in_hand.min(launch_seconds);
         let traced = self.tracing.asked.min(reach);
-        (self.keeper_cpu, self.tracing.done) = (self.keeper_cpu + traced - self.tracing.done, traced);
+        self.keeper_cpu += (traced - self.tracing.done) / self.tracing_threads(cluster);
+        self.tracing.done = traced;
     }
 
     /// A pool's idle worker takes a task, if nobody has the queue's lock.
@@ -205,6 +213,9 @@ impl Job {
             let away = heavy_start::CALLS_AWAY * costs::START_CALL_SECONDS;
             let whole = if process.node == self.home { costs::START_AT_HOME_SECONDS } else { away };
             self.tracing.ask(whole * (used / heavy_start::SECONDS).min(1.0));
+            if self.cold_until.get(&process.node).is_some_and(|until| now < *until) {
+                process.asleep_until = now + Duration::from_secs_f64(heavy_start::COLD_SLEEP * used);
+            }
         }
         let returns_by = |cpu: f64| (cpu * self.workload.returns) as u64;
         if process.node != self.home && returns_by(process.cpu + used) > returns_by(process.cpu) && !is_done {
