@@ -53,9 +53,12 @@ impl Machine {
         })
     }
 
+    pub fn measure_speed(&mut self) {
+        self.speed.refresh();
+    }
+
     /// The time since the last call, and the cores used in it by everything but guests and roam's work for them.
     pub fn own_load(&mut self, now: Duration, runners: impl Iterator<Item = i32>) -> (Duration, f32) {
-        self.speed.refresh();
         let serving = if self.confinement.is_none() { self.time_serving(runners) } else { Duration::ZERO };
         let programs = self.confinement.as_ref().map_or(&self.whole, |(cgroup, _)| cgroup);
         let own_time = programs.cpu_time().unwrap_or_default().saturating_sub(self.guests.cpu_time());

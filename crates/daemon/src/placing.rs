@@ -85,6 +85,9 @@ impl Daemon {
             let slots = machine.guests.latest_cores(&runner.cgroup) / machine.core_fraction().unwrap_or(1.0);
             node.ledger.set_load(runner.key, interval, slots);
         }
+        if own_load >= 0.5 || hosted().next().is_some() {
+            machine.measure_speed();
+        }
         node.tick(now, interval, own_load);
         machine.leave_whole_cores(node.ledger.cores_left());
     }

@@ -158,6 +158,8 @@ pub struct Outlook {
     pub lends: bool,
     /// The best first. Empty while the job needs nothing.
     pub vacancies: Vec<Vacancy>,
+    /// None were looked for, since the job has not said that it lacks a core.
+    pub is_unasked: bool,
     /// The cores of a typical host.
     pub host_cores: u32,
     /// What the nodes that have a spare core lack, if none of them can take the job.

@@ -27,7 +27,7 @@ fn a_wide_host_takes_a_lent_core_back_although_its_first_job_cannot_get_to_use_i
         }
         JOBS.iter().map(|key| node.ledger.part(*key).cores).sum::<u32>()
     };
-    assert_eq!(granted_after(20, [(8, 7, 7.0), (1, 0, 0.0)]), 9);
+    assert_eq!(granted_after(20, [(8, 7, 7.0), (0, 0, 0.0)]), 8);
     assert_eq!(granted_after(40, [(8, 7, 7.0), (1, 1, 1.0)]), 9);
     assert_eq!(granted_after(1, [(8, 8, 7.1), (1, 1, 0.9)]), 8);
 }

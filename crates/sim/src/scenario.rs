@@ -29,8 +29,10 @@ pub struct Cluster {
     pub slowness: f64,
     /// A birth takes its launcher this many times as long as in the lab.
     pub launch_slowness: f64,
-    /// Heavy starts mostly sleep for so long after a job has come to a host. On a few hosts, that is three times as long.
+    /// Heavy starts mostly sleep for so long after a job has come to a host.
     pub cold_for: Duration,
+    /// One node in so many has a runner that gets too little CPU time, and for which heavy starts queue.
+    pub slow_runners: usize,
     /// Added to every report that travels by gossip.
     pub gossip_delay: Duration,
     /// The part of all datagrams that is lost.
@@ -75,6 +77,7 @@ impl Cluster {
             slowness: 1.0,
             launch_slowness: 1.0,
             cold_for: Duration::ZERO,
+            slow_runners: usize::MAX,
             gossip_delay: Duration::ZERO,
             loss: 0.0,
             failing_moves: 0.0,
@@ -98,6 +101,7 @@ impl Cluster {
             slowness: 1.0,
             launch_slowness: 3.0,
             cold_for: Duration::from_secs(8),
+            slow_runners: 15,
             ..Cluster::of_virtual_machines(seed)
         }
     }

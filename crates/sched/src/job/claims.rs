@@ -130,7 +130,7 @@ impl Claims<'_> {
         let mut entitled = entitlement(now, self.sites, self.outlook);
         let mut wanted =
             self.lack.cores_at_once.saturating_sub(self.sites.values().map(|site| site.cores_coming(now)).sum());
-        self.outlook.vacancies.retain(|vacancy| {
+        self.outlook.vacancies.retain_mut(|vacancy| {
             let (place, mut new) = (Destination::Node(vacancy.host.clone()), Site::default());
             let site = self.sites.get_mut(&place).unwrap_or(&mut new);
             let fitting = (vacancy.free_bytes / least.bytes.max(1)).saturating_mul(least.cores.into());
@@ -148,7 +148,10 @@ impl Claims<'_> {
             self.orders.push(Order::Claim(place.clone(), claim));
             (wanted, entitled) = (wanted - more, entitled.saturating_sub(more));
             self.sites.entry(place).or_insert(new);
-            false
+            // The host's next report may be long in coming, and until then its other cores would be forgotten.
+            (vacancy.spare_cores, vacancy.borrowed_cores) = (vacancy.spare_cores.saturating_sub(more), 0);
+            vacancy.free_bytes = vacancy.free_bytes.saturating_sub(bytes);
+            vacancy.spare_cores > 0 && !crate::off("VACANCY")
         });
     }
 

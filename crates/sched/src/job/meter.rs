@@ -43,6 +43,8 @@ pub(super) struct Meter {
     latest_waiting: f32,
     pub is_growing: bool,
     pub is_faulting: bool,
+    /// For how long it has neither touched a new page nor been seen to wait for its host's files.
+    pub settled_for: Duration,
     pub pledge: Pledge,
     pub call: CallAtHome,
     /// For how long it has been busy without growing much beyond this size.
@@ -80,6 +82,7 @@ impl Meter {
             latest_waiting: 0.0,
             is_growing: false,
             is_faulting: false,
+            settled_for: Duration::ZERO,
             pledge: Pledge::default(),
             call: CallAtHome::default(),
             steady_for: Duration::ZERO,
@@ -120,6 +123,8 @@ impl Meter {
         self.is_growing = self.own_bytes() > own_before;
         self.is_faulting = sample.faults.saturating_sub(last.faults) >= MANY_FAULTS;
         let interval = sample.at.saturating_sub(last.at);
+        let is_settled = self.has_baseline && sample.faults <= last.faults && !sample.is_loading;
+        self.settled_for = if is_settled { self.settled_for.saturating_add(interval) } else { Duration::ZERO };
         if !std::mem::replace(&mut self.has_baseline, true)
             || interval.is_zero()
             || sample.is_loading

@@ -2,7 +2,7 @@
 //!
 //! This file takes in what happens. For each decision, `table` tells workers from helpers, `holds` stops what must wait,
 //! `queue` lists what wants a core, `refill` hands out the cores that the job has, and `claims` asks for the rest.
-//! All of those guess what programs will do, and `overdue` steps in when they have guessed wrong.
+//! All of those guess what programs will do, and `overdue` steps in when they have guessed wrong. `tail` speeds up the last processes.
 //! `turns` lets those that are left run now and then. That is a *review*. A large job has few, and `top_up` decides between them.
 
 mod backlog;
@@ -28,6 +28,7 @@ mod spell;
 mod stall;
 mod start;
 mod table;
+mod tail;
 mod tally;
 mod time_slicing;
 mod top_up;
@@ -56,6 +57,7 @@ use site::{Site, bytes_needed};
 use spell::Spell;
 use stall::Stall;
 use table::{HomeRoom, Table};
+use tail::Tail;
 use tally::Tally;
 use top_up::Line;
 use turns::Turns;
@@ -144,6 +146,7 @@ pub struct Scheduler {
     outlook: Outlook,
     stall: Stall,
     overdue: Overdue,
+    tail: Tail,
     saturation: Saturation,
     tally: Tally,
     line: Option<Line>,
@@ -176,6 +179,7 @@ impl Scheduler {
             outlook: Outlook::default(),
             stall: Stall::default(),
             overdue: Overdue::default(),
+            tail: Tail::default(),
             saturation: Saturation::default(),
             tally: Tally::default(),
             line: None,
@@ -213,7 +217,11 @@ impl Scheduler {
 
     pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
         self.mark(pid);
+        let known_lengths = self.table.lengths().count;
         if let Some(process) = self.table.ended(now, pid, cpu).filter(|process| process.role == Role::Worker) {
+            if let Some(site) = self.sites.get(&process.place).filter(|_| self.table.lengths().count > known_lengths) {
+                self.tail.worker_ended(&process.place, site, cpu);
+            }
             self.home_cpu +=
                 if process.is_home() { cpu.saturating_sub(process.meter.cpu()).min(TICK) } else { Duration::ZERO };
             self.stall.end(now);
@@ -529,7 +537,6 @@ impl Scheduler {
 
     /// A node has answered a claim, or could not be reached.
     pub fn answered(&mut self, now: Duration, place: Destination, grant: Option<Grant>) {
-        self.outlook.vacancies.retain(|vacancy| !matches!(&place, Destination::Node(host) if *host == vacancy.host));
         if place != Destination::Home && grant.is_some_and(|grant| grant.pressure.is_some()) {
             // The host's needs outrank the wish of the user who put a process there.
             for birth in self.sites.get(&place).iter().flat_map(|site| &site.members) {
@@ -539,7 +546,12 @@ impl Scheduler {
             }
         }
         self.tally.mark_place(&place);
-        self.sites.entry(place).and_modify(|site| site.answered(now, grant));
+        self.sites.entry(place.clone()).and_modify(|site| site.answered(now, grant));
+        if let Destination::Node(host) = &place
+            && !self.sites.get(&place).is_some_and(Site::has_all_it_asked_for)
+        {
+            self.outlook.vacancies.retain(|vacancy| vacancy.host != *host);
+        }
     }
 
     /// A node says that it would answer the job's claim differently now.
@@ -667,7 +679,7 @@ impl Scheduler {
             if self.review_gap().is_zero() || self.overdue.sees_idle_core() {
                 self.count_usage(now);
             }
-            self.overdue.review(Review {
+            let mut review = Review {
                 now,
                 home_slots: self.home_slots,
                 saturation: &self.saturation,
@@ -676,7 +688,10 @@ impl Scheduler {
                 sites: &mut self.sites,
                 vacancies: &mut self.outlook.vacancies,
                 orders: &mut orders,
-            });
+            };
+            self.overdue.review(&mut review);
+            let is_tail = review.table.dwindles_since.is_some() && !is_any_held && !crate::off("TAIL");
+            self.tail.review(&mut review, is_tail);
         }
         self.reviewed = now;
         self.tally.open.retain(|host| self.sites.get(host).is_some_and(|site| site.has_idle_time(1.0, packing)));
@@ -737,7 +752,7 @@ impl Scheduler {
         let in_place = hosts.map(|(_, site)| site.cores_needed().saturating_sub(site.cores())).sum();
         let overdue_bytes = self.overdue.asks_for_bytes();
         let least_bytes = lack.least.map(|least| least.bytes).into_iter().chain(overdue_bytes).min().unwrap_or(0);
-        let waiting = lack.cores_away.max(in_place).max(overdue_bytes.is_some().into());
+        let waiting = lack.cores_away.max(in_place).max((overdue_bytes.is_some() || self.tail.wants_core()).into());
         let need = Need {
             cores,
             waiting,

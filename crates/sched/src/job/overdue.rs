@@ -84,11 +84,11 @@ impl Overdue {
         self.has_idle_core && self.lack_beside_idle.has_lasted(ASK_AFTER)
     }
 
-    pub fn review(&mut self, mut review: Review) {
+    pub fn review(&mut self, review: &mut Review) {
         let now = review.now;
         self.next_review = now + TICK / 2;
         review.bring_starved_home();
-        let tried = self.judge_trials(&mut review);
+        let tried = self.judge_trials(review);
         let mut lacking = review.lacking();
         self.least_bytes =
             lacking.iter().map(|birth| bytes_to_try(&review.table.processes[birth], &review.table.kinds)).min();
@@ -99,8 +99,8 @@ impl Overdue {
         if self.has_idle_core && self.lack_beside_idle.has_lasted(PATIENCE) {
             review.keep_candidates(&mut lacking);
             let quota = |place: &Destination| tried.get(place).copied().unwrap_or(1);
-            self.start_trials(&mut review, &mut lacking, quota);
-            self.claim_for_trials(&mut review, &lacking, quota);
+            self.start_trials(review, &mut lacking, quota);
+            self.claim_for_trials(review, &lacking, quota);
         }
     }
 
@@ -126,7 +126,7 @@ impl Overdue {
             for _ in 0..quota(&place) {
                 let fits = |birth: &Birth| review.may_try(&review.table.processes[birth], &place);
                 let Some(index) = candidates.iter().position(fits) else { break };
-                review.start(candidates.remove(index), &place);
+                review.start(candidates.remove(index), &place, Reason::Overdue);
                 self.closed.insert(place.clone(), review.now + TRIAL_PERIOD);
             }
         }
@@ -203,10 +203,16 @@ impl Review<'_> {
             false => (self.may_leave(process) && self.can_receive(process, place), 0),
         };
         let has_memory = site.unused_bytes().saturating_add(bytes_there) >= bytes_to_try(process, &self.table.kinds);
-        can_get_there && has_memory && site.idle_cores() > 0
+        // Callers come back at random, so even a crowd of them seems to leave a core now and then.
+        let crowding = |site: &Site, more: f32| (site.usage.seats + more) / site.real_cores().max(f32::EPSILON);
+        let is_roomier = process.lacks_room()
+            || crowding(site, 0.5) <= 1.0
+            || crowding(site, 1.0) <= crowding(&self.sites[&process.place], -1.0)
+            || crate::off("CROWD");
+        can_get_there && has_memory && site.idle_cores() > 0 && is_roomier
     }
 
-    fn can_receive(&self, process: &Process, place: &Destination) -> bool {
+    pub fn can_receive(&self, process: &Process, place: &Destination) -> bool {
         let site = &self.sites[place];
         site.usage.receiving.has_room_for(process) && (*place != Destination::Home || site.is_fresh(self.now))
     }
@@ -225,15 +231,15 @@ impl Review<'_> {
             let has_memory =
                 site.pressure().is_none() && site.spare_bytes(true) >= bytes_to_try(process, &self.table.kinds);
             if has_time && has_memory && now >= process.stays_until && self.can_receive(process, &home) {
-                self.start(birth, &home);
+                self.start(birth, &home, Reason::Overdue);
             }
         }
     }
 
-    fn start(&mut self, birth: Birth, place: &Destination) {
+    pub fn start(&mut self, birth: Birth, place: &Destination, reason: Reason) {
         let lengths = self.table.lengths();
         let (Some(process), kinds) = (self.table.processes.get_mut(&birth), &self.table.kinds) else { return };
-        (process.is_on_trial, process.urgency) = (true, None);
+        (process.is_on_trial, process.urgency) = (reason == Reason::Overdue, None);
         process.has_outgrown_host |= process.meter.is_paused();
         self.sites.entry(place.clone()).or_default().usage.expect(place, process, kinds, lengths);
         if process.place == *place {
@@ -243,7 +249,8 @@ impl Review<'_> {
         let from = &mut self.sites.entry(process.place.clone()).or_default().usage;
         from.release(process);
         from.sent.add(process);
+        from.sending.add(process);
         process.state = State::Moving { to: place.clone(), since: self.now, held_for: process.held_for() };
-        self.orders.push(Order::Move(process.pid, place.clone(), Reason::Overdue));
+        self.orders.push(Order::Move(process.pid, place.clone(), reason));
     }
 }

@@ -24,6 +24,8 @@ const IO_BOUND: f32 = 2.0;
 /// Attempts to be away that come to nothing are repeated after four times as long each, from the first of these to the
 /// last. From the second on, the process counts as pinned meanwhile.
 const RETRIES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(500), Duration::from_secs(15)];
+/// A heavy start on a host is over after this much CPU time, or once it has loaded nothing for this long.
+const START_AWAY: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum State {
@@ -204,6 +206,15 @@ impl Process {
     /// Whether its program's start is mostly calls, and it has not got through that yet.
     pub fn has_heavy_start(&self, kinds: &Kinds) -> bool {
         self.start.is_under_way() && kinds[self.kind].start.is_heavy()
+    }
+
+    /// Whether it is making such a start on a host. If that is cold, it mostly sleeps, and will want its core afterwards.
+    pub fn is_starting_away(&self, kinds: &Kinds) -> bool {
+        matches!(self.start, Start::Away(_))
+            && kinds[self.kind].start.is_heavy()
+            && self.meter.cpu() < START_AWAY.0
+            && self.meter.settled_for < START_AWAY.1
+            && !crate::off("START")
     }
 
     /// Whether that start is for home to make: there are few, hosts cannot serve it, or none has yet shown whether they can.

@@ -27,6 +27,8 @@ const SHORT: Duration = Duration::from_secs(30);
 const SETTLED: Duration = Duration::from_millis(500);
 /// The last wave waits while it would leave more threads than this for each core. They would grow, and then have to move.
 const LAST_WAVE_PER_CORE: f32 = 2.5;
+/// It also waits until no more than this part of the cores is on hosts that are making heavy starts. Those get none of it.
+const COLD_DIVISOR: u32 = 8;
 /// A process that its host wants gone waits this long for a core before it takes part of one.
 const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
 /// A process that is slowed by its calls stays this long on its own core before it takes part of one at home. That adds no
@@ -58,6 +60,10 @@ pub(super) struct Refill<'a> {
 #[derive(Clone, Copy)]
 struct Phase {
     packing: Packing,
+    /// The job has yet to hear whether there are idle cores.
+    may_find_cores: bool,
+    /// More processes are held than it has cores.
+    is_deep: bool,
     /// No more than one process is held for each core, and no more cores are in sight. Starting them all now lets
     /// them end together, where they would otherwise make a wave that leaves cores idle.
     is_last_wave: bool,
@@ -68,6 +74,13 @@ struct Phase {
     fits_home: bool,
     /// Each process must be admitted by the job's `--max-cores`.
     is_limited: bool,
+}
+
+impl Phase {
+    /// For a process that could go to any host.
+    fn packing_away(self) -> Packing {
+        if self.may_find_cores { Packing::Loose } else { self.packing }
+    }
 }
 
 /// What decides whether a running process finds a better place. To look for one takes a pass over all the job's hosts, so
@@ -94,6 +107,7 @@ impl Refill<'_> {
     /// Returns what is needed for the processes that are left, and how tightly cores are filled.
     pub fn run(mut self, queue: &[Waiting], mut limit: Option<CoreLimit>) -> (Lack, Packing) {
         let (phase, mut lack) = (self.phase(queue, limit.is_some()), Lack::default());
+        self.spread_seats(queue, phase);
         // Newborns of a kind and size are alike, so thousands are passed over once one has found no place.
         let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
         let mut unplaced: Option<Mover> = None;
@@ -151,12 +165,31 @@ impl Refill<'_> {
             lack.cores_away +=
                 if [true, false].iter().any(|it| unplaced_kinds.contains(&(kind, false, *it))) { cores } else { 0 };
         }
-        (lack, phase.packing)
+        (lack, phase.packing_away())
+    }
+
+    /// Callers leave room for more on every host, and those that showed it first would otherwise get all that are left.
+    fn spread_seats(&mut self, queue: &[Waiting], phase: Phase) {
+        let held = queue.iter().map(|it| &self.table.processes[&it.birth]).filter(|it| it.held_for().is_some());
+        let seats = held.map(|process| process.threads(&self.table.kinds)).sum::<f32>()
+            + self.sites.values().map(|site| site.usage.seats).sum::<f32>();
+        let powers = Vec::from_iter(self.sites.values().map(|site| site.real_cores() * self.pace(site)));
+        let for_each = seats / powers.iter().sum::<f32>().max(f32::EPSILON);
+        for ((place, site), power) in self.sites.iter_mut().zip(powers) {
+            let is_free = phase.is_deep || *place == Destination::Home || crate::off("EVEN");
+            site.even_seats = if is_free { f32::INFINITY } else { (for_each * power).round() };
+        }
+    }
+
+    fn pace(&self, site: &Site) -> f32 {
+        // Home is the first.
+        site.pace_beside(&self.sites[0])
     }
 
     /// Sends newborns from the front of the line to hosts' idle cores. Returns whether one is left for want of those.
     pub fn top_up(mut self, line: &mut VecDeque<Birth>, hosts: &[Destination], packing: Packing) -> bool {
-        let phase = Phase { packing, is_last_wave: false, may_fit_home: false, fits_home: false, is_limited: false };
+        let [may_find_cores, is_deep, is_last_wave, may_fit_home, fits_home, is_limited] = [false; 6];
+        let phase = Phase { packing, may_find_cores, is_deep, is_last_wave, may_fit_home, fits_home, is_limited };
         while let Some(&birth) = line.front() {
             let (table, reason) = (&*self.table, Reason::Newborn);
             let is_plain = |process: &&Process| {
@@ -202,8 +235,11 @@ impl Refill<'_> {
         let held_threads: f32 = held().map(|process| process.threads(&table.kinds)).sum();
         let is_deep = held_threads + table.backlog.count() as f32 > cores as f32;
         let is_all_home = || table.processes.values().all(|process| process.is_home() && !process.is_moving());
-        let has_callers =
-            || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
+        let is_caller =
+            |it: &Process| it.is_busy() && it.meter.speed_despite_calls() < 0.8 && !it.is_starting_away(&table.kinds);
+        let has_callers = || table.processes.values().any(is_caller);
+        let cold_cores: u32 = self.sites.values().filter(|site| site.usage.has_starts).map(Site::cores).sum();
+        let is_warm = cold_cores <= cores / COLD_DIVISOR || crate::off("WARM");
         let is_complete = || held().all(|process| now >= process.since + SETTLED);
         let first = queue.first().map(|waiting| self.size(&table.processes[&waiting.birth]));
         let expects_cores = first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
@@ -218,7 +254,9 @@ impl Refill<'_> {
                 }
                 () => Packing::Full,
             },
-            is_last_wave: !is_deep && !is_crowded() && is_complete() && !has_grown() && !expects_cores,
+            may_find_cores: self.outlook.is_unasked && now < self.asking_since + SETTLED && !crate::off("ASK"),
+            is_deep,
+            is_last_wave: !is_deep && is_warm && !is_crowded() && is_complete() && !has_grown() && !expects_cores,
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
                 && is_all_home(),
@@ -329,6 +367,7 @@ impl Refill<'_> {
             }
             _ if process.held_for().is_some() => {
                 let packing = match phase.packing {
+                    _ if **place != Destination::Home && **place != process.place => phase.packing_away(),
                     _ if **place != Destination::Home => phase.packing,
                     // Home needs no link, and would otherwise get all the sleepers that are waiting for one.
                     _ if !site.usage.sending.has_room_for(process) => Packing::Loose,
@@ -353,7 +392,7 @@ impl Refill<'_> {
             .filter(|(place, site)| self.may_go(process, reason, phase, place, site, None));
         let rank = |(place, site): &(&Destination, &Site)| {
             let stays = **place == process.place && site.has_idle_time(threads, Packing::Loose);
-            (stays, site.cores() as f32 - site.usage.load - site.usage.unstarted)
+            (stays, site.cores() as f32 - site.usage.seats - site.usage.unstarted)
         };
         places
             .max_by(|one, other| rank(one).partial_cmp(&rank(other)).unwrap_or(std::cmp::Ordering::Equal))
@@ -378,9 +417,10 @@ impl Refill<'_> {
         let evicted_since = site.pressure().map_or(process.since, |(_, since)| since);
         let move_seconds = self.table.move_speed.time_for(process).as_secs_f32();
         let left_seconds = work_left(process, self.table.lengths()).max(f32::EPSILON);
-        let is_gain = |place: &Destination, site: &Site| {
-            self.gain(process, reason, place, site) >= WORTH_SHARING + GAIN_PER_MOVE_TIME * move_seconds / left_seconds
-                && !(*place == Destination::Home && site.has_guests())
+        let is_gain = |place: &Destination, there: &Site| {
+            self.gain(process, reason, place, there) * there.pace_beside(site)
+                >= WORTH_SHARING + GAIN_PER_MOVE_TIME * move_seconds / left_seconds
+                && !(*place == Destination::Home && there.has_guests())
         };
         let may_share = match reason {
             Reason::Calls if self.saturation.recalls(process) => {
@@ -418,7 +458,8 @@ impl Refill<'_> {
             | Reason::Replay => false,
         };
         let is_open = |place: &Destination, site: &Site| {
-            self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
+            let is_cold = reason == Reason::Newborn && site.usage.has_starts && !crate::off("WARM");
+            !is_cold && self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
         };
         may_share.then(|| self.least_loaded(process, is_open)).flatten()
     }
@@ -433,7 +474,8 @@ impl Refill<'_> {
     fn least_loaded(&self, process: &Process, is_open: impl Fn(&Destination, &Site) -> bool) -> Option<Destination> {
         let work = work_left(process, self.table.lengths());
         let end = |(place, site): &(&Destination, &Site)| {
-            (site.usage.work + work) / site.real_cores().max(0.1) * if **place == process.place { 0.98 } else { 1.0 }
+            let power = site.real_cores().max(0.1) * self.pace(site);
+            (site.usage.work + work) / power * if **place == process.place { 0.98 } else { 1.0 }
         };
         let open = self.sites.iter().filter(|(place, site)| is_open(place, site));
         open.min_by(|one, other| end(one).total_cmp(&end(other))).map(|(place, _)| place.clone())

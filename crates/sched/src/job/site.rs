@@ -19,6 +19,10 @@ const OVERLOAD: f32 = 0.75;
 const MUCH_FASTER: f32 = 1.5;
 /// However much they wait for home, a core gets no more processes than this.
 pub(super) const MOST_PER_CORE: f32 = 8.0;
+/// A guest with this load and no calls fills its core. On a wide host, such remainders would add up to room for another.
+const NEARLY_WHOLE: f32 = 0.85;
+/// A guest whose calls leave it this much of its speed has a core to itself while there are enough.
+const SEATED: f32 = 0.5;
 /// A process with this much CPU time has begun its work, and has been measured at it.
 const STARTED: Duration = Duration::from_secs(1);
 /// A core that has had nothing to do for this long goes back. That leaves a launcher time to replace a process.
@@ -56,6 +60,8 @@ pub(super) struct Site {
     avoided_until: Duration,
     /// The part of the job's share that it wants to have there.
     pub fair_cores: f32,
+    /// The seats that it has there if all its processes are spread evenly. No core gets a second process beyond that.
+    pub even_seats: f32,
     /// At home: see `room`.
     pub needs_guests_memory: bool,
     /// At home: see [`Site::waive_look_bytes`].
@@ -74,7 +80,7 @@ pub(super) struct Site {
 /// How tightly a job fills the cores that it has.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Packing {
-    /// More cores are in sight, so a process that has yet to begin its work keeps its core while it sleeps.
+    /// More cores are in sight, so a process keeps its core while it waits for home, or sleeps before its work.
     Loose,
     /// A core gets the next process as soon as it would be idle.
     Full,
@@ -90,9 +96,11 @@ pub(super) struct Usage {
     rate: f32,
     pub load: f32,
     demand: f32,
+    /// The same as `load`, but a guest that mostly computes counts in full.
+    pub seats: f32,
     /// The same as `load`, of those that are runnable and do not mostly wait for home.
     busy: f32,
-    /// The part of `load` that only keeps too many callers from one core.
+    /// The part of `load` that only keeps too many callers from one core, or a core for one that is starting.
     padding: f32,
     /// The part of `demand` that is of processes which have just fallen asleep, and may only be in a slow call.
     pub pausing: f32,
@@ -116,6 +124,8 @@ pub(super) struct Usage {
     held: f32,
     /// The cores of those that have fallen asleep before their work, as a pool's workers do while they queue for a task.
     pub unstarted: f32,
+    /// A heavy start is getting on there. Those that have not begun their work may only be asleep behind it.
+    pub has_starts: bool,
     /// The images that are leaving, the same with those that this decision has in mind, and those that are coming.
     pub sent: Link,
     pub sending: Link,
@@ -156,14 +166,25 @@ impl Usage {
             self.rate += meter.rate;
             // Callers come back at random, so cores are all busy only if some of them queue.
             let steady = (meter.load - 0.75 * meter.waiting).max(meter.rate.min(meter.load));
-            self.load += steady.max(meter.demand() / MOST_PER_CORE);
+            let is_starting = process.is_starting_away(kinds);
+            let is_whole = is_starting
+                || (steady >= NEARLY_WHOLE
+                    && !process.is_home()
+                    && meter.speed_despite_calls() == 1.0
+                    && !crate::off("WHOLE"));
+            let [load, demand] =
+                [steady.max(meter.demand() / MOST_PER_CORE), meter.demand()].map(|it| it.max(is_whole.into()));
+            self.has_starts |= is_starting;
+            let is_seated = !process.is_home() && meter.speed_despite_calls() >= SEATED && !crate::off("SEAT");
+            self.load += load;
+            self.seats += if is_seated { load.max(demand.round()) } else { load };
             self.busy += if meter.is_runnable() && !meter.mostly_waits() { meter.load } else { 0.0 };
-            self.padding += (meter.demand() / MOST_PER_CORE - steady).max(0.0);
-            self.demand += meter.recent_demand;
-            self.pausing += meter.recent_demand - meter.demand();
-            let unstarted = if meter.cpu() < STARTED { (1.0 - meter.demand()).max(0.0) } else { 0.0 };
+            self.padding += load - steady;
+            self.demand += meter.recent_demand.max(demand);
+            self.pausing += (meter.recent_demand - demand).max(0.0);
+            let unstarted = if meter.cpu() < STARTED { (1.0 - demand).max(0.0) } else { 0.0 };
             self.unstarted += unstarted;
-            self.work += work_left(process, lengths) * (meter.demand() + unstarted).min(1.0);
+            self.work += work_left(process, lengths) * (demand + unstarted).min(1.0);
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
             self.held += process.threads(kinds);
         }
@@ -181,6 +202,7 @@ impl Usage {
     pub fn expect(&mut self, place: &Destination, process: &Process, kinds: &Kinds, lengths: Lengths) {
         let threads = process.threads(kinds);
         (self.rate, self.load, self.demand) = (self.rate + threads, self.load + threads, self.demand + threads);
+        self.seats += threads;
         self.work += work_left(process, lengths);
         self.expect_memory(place, process, kinds);
     }
@@ -213,7 +235,7 @@ impl Usage {
         let meter = &process.meter;
         if process.uses_core() {
             (self.rate, self.load) = (self.rate - meter.rate, self.load - meter.load);
-            self.demand -= meter.recent_demand;
+            (self.demand, self.seats) = (self.demand - meter.recent_demand, self.seats - meter.load);
         }
     }
 }
@@ -238,6 +260,19 @@ impl Site {
 
     pub fn core_fraction(&self) -> Option<f32> {
         self.grant.core_fraction
+    }
+
+    /// What one of its cores computes in a second, if its node has said.
+    pub fn core_speed(&self) -> Option<f32> {
+        Some(self.grant.speed).filter(|speed| speed.is_normal() && *speed > 0.0)
+    }
+
+    /// How many times as fast as the other's its cores are, as far as a host is believed.
+    pub fn pace_beside(&self, other: &Site) -> f32 {
+        if crate::off("PACE") {
+            return 1.0;
+        }
+        self.core_speed().zip(other.core_speed()).map_or(1.0, |(own, other)| (own / other).clamp(0.25, 4.0))
     }
 
     pub fn is_much_slower_than(&self, other: &Site) -> bool {
@@ -308,12 +343,11 @@ impl Site {
 
     /// Whether a held process should start there.
     pub fn has_idle_time(&self, threads: f32, packing: Packing) -> bool {
-        let extra_cores = match packing {
-            Packing::Loose => -self.usage.unstarted,
-            Packing::Full => 0.0,
-            Packing::Ahead => self.cores().div_ceil(4) as f32,
-        };
-        self.real_cores() + extra_cores - self.usage.load >= SPARE * threads
+        let extra_cores = if packing == Packing::Ahead { self.cores().div_ceil(4) as f32 } else { 0.0 };
+        let kept_cores = if packing == Packing::Loose || self.usage.has_starts { self.usage.unstarted } else { 0.0 };
+        let cores = self.real_cores() + extra_cores - kept_cores;
+        let seats = if packing == Packing::Loose { cores } else { cores.max(self.even_seats) };
+        (cores - self.usage.load).min(seats - self.usage.seats) >= SPARE * threads
     }
 
     pub fn may_take_newborn(&self) -> bool {
@@ -340,8 +374,9 @@ impl Site {
 
     /// The cores that its processes there can use. Callers wait for home part of the time, and others can have that time.
     pub fn cores_needed(&self) -> u32 {
-        let Usage { load, demand, held, unstarted, .. } = self.usage;
-        (demand.min((1.1 * load).max(1.0)).max(load + unstarted) + held - (1.0 - OVERLOAD)).ceil() as u32
+        let Usage { load, demand, held, unstarted, seats, .. } = self.usage;
+        let seated = (seats + unstarted).min(self.cores() as f32);
+        (demand.min((1.1 * load).max(1.0)).max(load + unstarted).max(seated) + held - (1.0 - OVERLOAD)).ceil() as u32
     }
 
     /// The memory left for further processes. `is_essential` takes the node's last, and what sleepers might need.
@@ -479,6 +514,11 @@ impl Site {
     /// Whether more cores may be asked for. A node that has just given less than was asked would only do so again.
     pub fn may_ask_for_more(&self, now: Duration) -> bool {
         self.may_claim(now) && (self.cores() >= self.claim.cores || now >= self.claimed + TICK)
+    }
+
+    /// Whether the node's last answer had all the cores that were asked for.
+    pub fn has_all_it_asked_for(&self) -> bool {
+        self.cores() >= self.claim.cores && self.grant.bytes >= self.claim.bytes.max(1)
     }
 
     /// The cores to ask for, if `wanted` could be used now.

@@ -192,16 +192,19 @@ impl Terms<'_> {
     /// later than the first. So at first those that no host has taken are made side by side.
     fn first_starts(&self, now: Duration, table: &Table) -> Vec<Birth> {
         let do_hosts_wait = self.sites.iter().any(|(place, site)| *place != Destination::Home && site.idle_cores() > 0);
+        // Those of a job with that many cores would only take home's from the keeper, for which all its hosts wait.
+        let most = FIRST_STARTS.0 * self.slots.unwrap_or(0);
+        let is_wide = self.sites.values().map(Site::cores).sum::<u32>() > most && !crate::off("SIDE");
         let is_first = |process: &Process| {
             let is_homebound = table.kinds[process.kind].venue != Venue::Hosts;
             let from = process.since + if is_homebound { Duration::ZERO } else { HOSTS_LEAD };
-            (is_homebound || !do_hosts_wait)
+            (is_homebound || !(do_hosts_wait || is_wide))
                 && (from..from + FIRST_STARTS.1).contains(&now)
                 && process.has_heavy_start(&table.kinds)
                 && is_waiting(process)
         };
         let first = table.processes.iter().filter(|(_, process)| is_first(process));
-        (first.take((FIRST_STARTS.0 * self.slots.unwrap_or(0)) as usize))
+        (first.take(most as usize))
             .filter(|(_, process)| !process.has_turn() && self.has_memory(process, table))
             .map(|(birth, _)| *birth)
             .collect()

@@ -28,7 +28,7 @@ pub enum Reason {
     Overdue,
     /// It shared a core with an older sibling's replay.
     Replay,
-    /// Home has an idle core that is much faster than its host's.
+    /// An idle core elsewhere is much faster than its own.
     SlowHost,
 }
 
@@ -40,7 +40,7 @@ impl fmt::Display for Reason {
             Reason::TimeSlice => "it was ahead of a sibling that shared its core",
             Reason::CoreLimit => "its job had more to run than --max-cores allows",
             Reason::Replay => "a sibling's replay needed its core",
-            Reason::SlowHost => "its home had an idle core that is much faster",
+            Reason::SlowHost => "another node had an idle core that is much faster",
             Reason::Overdue => "it had lacked a core for 20 s",
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",

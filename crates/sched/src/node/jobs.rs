@@ -198,6 +198,7 @@ impl Jobs {
         };
         Outlook {
             vacancies: hosts.into_iter().take(MOST_VACANCIES).map(vacancy).collect(),
+            is_unasked: job.need.waiting == 0,
             shortfall,
             ..Outlook::default()
         }

@@ -416,7 +416,9 @@ impl Ledger {
         let mut to_guests = 0;
         for _ in 0..cores {
             let unmet = all.iter_mut().filter(|(is_own, _, tenant)| {
-                tenant.cores < tenant.claim.cores && (*is_own || to_guests < guest_cores)
+                // The cores that a job leaves idle are for others, or it would crowd the very host on which it gets nowhere.
+                let has_all = tenant.cores >= tenant.claim.cores.min(cores);
+                !has_all && (*is_own || to_guests.max(tenant.cores) < guest_cores)
             });
             let Some((is_own, _, tenant)) = unmet.max_by(|one, other| right(one).total_cmp(&right(other))) else {
                 break;

@@ -121,6 +121,7 @@ impl World {
                 } else if job.advance(now, pid, process, used, self.nodes[process.node].speed / (1.0 + drag)) {
                     ended.push(pid);
                 } else if process.cpu > cpu_before {
+                    job.delay_start(now, &self.cluster, process, used);
                     self.flows.extend(job.read_input(pid, process));
                     job.grow(now, pid, process, &mut self.nodes[process.node], used);
                 }

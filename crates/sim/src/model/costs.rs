@@ -48,6 +48,8 @@ pub mod heavy_start {
     pub const CALLS_AWAY: f64 = 98.0;
     /// On a cold host it sleeps this many times as long as it computes.
     pub const COLD_SLEEP: f64 = 40.0;
+    /// What it takes of a runner that is starved.
+    pub const SLOW_RUNNER_SECONDS: f64 = 5.0;
     pub const LIBRARY_BYTES: u64 = 30 << 20;
     /// What it leaves in memory, and the part of that which compression saves.
     pub const BYTES: u64 = 43 << 20;

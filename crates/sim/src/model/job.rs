@@ -39,6 +39,7 @@ pub struct Job {
     /// The host that was the last to be sent its files.
     pub(super) last_warmed: Option<usize>,
     pub(super) cold_until: BTreeMap<usize, Duration>,
+    runners_busy_until: BTreeMap<usize, Duration>,
     pub(super) queue_locked_until: Duration,
 }
 
@@ -95,6 +96,7 @@ impl Job {
             at_barrier: 0,
             last_warmed: None,
             cold_until: BTreeMap::new(),
+            runners_busy_until: BTreeMap::new(),
             queue_locked_until: world.now,
         }
     }
@@ -196,6 +198,21 @@ impl Job {
         }
     }
 
+    /// A heavy start that has just used so much CPU time may have to wait for its host's files, or its runner.
+    pub(super) fn delay_start(&mut self, now: Duration, cluster: &Cluster, process: &mut Process, used: f64) {
+        if !process.is_starting(&self.workload) || process.node == self.home {
+            return;
+        }
+        if self.cold_until.get(&process.node).is_some_and(|until| now < *until) {
+            process.asleep_until = now + Duration::from_secs_f64(heavy_start::COLD_SLEEP * used);
+        } else if (process.node + 1).is_multiple_of(cluster.slow_runners) {
+            let until = self.runners_busy_until.entry(process.node).or_default();
+            *until = now.max(*until)
+                + Duration::from_secs_f64(heavy_start::SLOW_RUNNER_SECONDS * used / heavy_start::SECONDS);
+            process.asleep_until = *until;
+        }
+    }
+
     /// Lets a process use so much CPU time, if it can. Returns whether it has ended.
     pub(super) fn advance(&mut self, now: Duration, pid: Pid, process: &mut Process, used: f64, speed: f64) -> bool {
         let (behaviour, all_have_come) = (self.workload.behaviour, self.at_barrier == self.workload.tasks);
@@ -213,9 +230,6 @@ impl Job {
             let away = heavy_start::CALLS_AWAY * costs::START_CALL_SECONDS;
             let whole = if process.node == self.home { costs::START_AT_HOME_SECONDS } else { away };
             self.tracing.ask(whole * (used / heavy_start::SECONDS).min(1.0));
-            if self.cold_until.get(&process.node).is_some_and(|until| now < *until) {
-                process.asleep_until = now + Duration::from_secs_f64(heavy_start::COLD_SLEEP * used);
-            }
         }
         let returns_by = |cpu: f64| (cpu * self.workload.returns) as u64;
         if process.node != self.home && returns_by(process.cpu + used) > returns_by(process.cpu) && !is_done {

@@ -42,7 +42,7 @@ impl World {
             let bytes_left = (job.workload.files_bytes + input_bytes + job.workload.inherited_bytes()) as f64;
             self.flows.push(Flow { job: index, from: from.unwrap_or(job.home), to, bytes_left, cargo: Cargo::Files });
             not_before += costs::RUNNER_START;
-            job.cold_until.insert(to, self.now + self.cluster.cold_for * if to.is_multiple_of(10) { 3 } else { 1 });
+            job.cold_until.insert(to, self.now + self.cluster.cold_for);
         }
         let bytes =
             process.image_bytes(&job.workload) + if to == job.home { job.workload.inherited_bytes() } else { 0 };
