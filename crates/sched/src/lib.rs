@@ -26,11 +26,6 @@ const LINK_BYTES_PER_SECOND: f32 = 100e6;
 /// How fast a core can fill huge pages. Memory is looked at often enough for that.
 const FILL_BYTES_PER_CORE_SECOND: f32 = 8e9;
 
-fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    OFF.contains(name)
-}
-
 /// Moves an average towards a new measurement that covers `interval`.
 fn smooth(average: &mut f32, value: f32, interval: Duration, over: Duration) {
     *average += (value - *average) * interval.div_duration_f32(interval + over);

@@ -95,9 +95,6 @@ fn wide() {
     for (program, tasks, seconds) in
         jobs.chain([(Pool, 1512, 14.0), (Pipelines, 1008, 12.5), (Table, 504, 120.0), (Farm, 1512, 60.0)])
     {
-        if std::env::var("ONLY").is_ok_and(|it| it != program.to_string()) {
-            continue;
-        } //DBG
         let play = |seed| {
             let mut world = World::new(Cluster::of_cold_machines(NODES, seed));
             let (workload, megabytes) = (Workload::of(program, tasks, seconds, 8 * NODES), program.megabytes(100));

@@ -151,7 +151,7 @@ impl Claims<'_> {
             // The host's next report may be long in coming, and until then its other cores would be forgotten.
             (vacancy.spare_cores, vacancy.borrowed_cores) = (vacancy.spare_cores.saturating_sub(more), 0);
             vacancy.free_bytes = vacancy.free_bytes.saturating_sub(bytes);
-            vacancy.spare_cores > 0 && !crate::off("VACANCY")
+            vacancy.spare_cores > 0
         });
     }
 

@@ -690,7 +690,7 @@ impl Scheduler {
                 orders: &mut orders,
             };
             self.overdue.review(&mut review);
-            let is_tail = review.table.dwindles_since.is_some() && !is_any_held && !crate::off("TAIL");
+            let is_tail = review.table.dwindles_since.is_some() && !is_any_held;
             self.tail.review(&mut review, is_tail);
         }
         self.reviewed = now;

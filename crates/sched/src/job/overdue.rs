@@ -207,8 +207,7 @@ impl Review<'_> {
         let crowding = |site: &Site, more: f32| (site.usage.seats + more) / site.real_cores().max(f32::EPSILON);
         let is_roomier = process.lacks_room()
             || crowding(site, 0.5) <= 1.0
-            || crowding(site, 1.0) <= crowding(&self.sites[&process.place], -1.0)
-            || crate::off("CROWD");
+            || crowding(site, 1.0) <= crowding(&self.sites[&process.place], -1.0);
         can_get_there && has_memory && site.idle_cores() > 0 && is_roomier
     }
 

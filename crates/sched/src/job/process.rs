@@ -214,7 +214,6 @@ impl Process {
             && kinds[self.kind].start.is_heavy()
             && self.meter.cpu() < START_AWAY.0
             && self.meter.settled_for < START_AWAY.1
-            && !crate::off("START")
     }
 
     /// Whether that start is for home to make: there are few, hosts cannot serve it, or none has yet shown whether they can.

@@ -176,7 +176,7 @@ impl Refill<'_> {
         let powers = Vec::from_iter(self.sites.values().map(|site| site.real_cores() * self.pace(site)));
         let for_each = seats / powers.iter().sum::<f32>().max(f32::EPSILON);
         for ((place, site), power) in self.sites.iter_mut().zip(powers) {
-            let is_free = phase.is_deep || *place == Destination::Home || crate::off("EVEN");
+            let is_free = phase.is_deep || *place == Destination::Home;
             site.even_seats = if is_free { f32::INFINITY } else { (for_each * power).round() };
         }
     }
@@ -239,7 +239,7 @@ impl Refill<'_> {
             |it: &Process| it.is_busy() && it.meter.speed_despite_calls() < 0.8 && !it.is_starting_away(&table.kinds);
         let has_callers = || table.processes.values().any(is_caller);
         let cold_cores: u32 = self.sites.values().filter(|site| site.usage.has_starts).map(Site::cores).sum();
-        let is_warm = cold_cores <= cores / COLD_DIVISOR || crate::off("WARM");
+        let is_warm = cold_cores <= cores / COLD_DIVISOR;
         let is_complete = || held().all(|process| now >= process.since + SETTLED);
         let first = queue.first().map(|waiting| self.size(&table.processes[&waiting.birth]));
         let expects_cores = first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
@@ -254,7 +254,7 @@ impl Refill<'_> {
                 }
                 () => Packing::Full,
             },
-            may_find_cores: self.outlook.is_unasked && now < self.asking_since + SETTLED && !crate::off("ASK"),
+            may_find_cores: self.outlook.is_unasked && now < self.asking_since + SETTLED,
             is_deep,
             is_last_wave: !is_deep && is_warm && !is_crowded() && is_complete() && !has_grown() && !expects_cores,
             may_fit_home: held().count() <= HOME_SLACK as usize
@@ -458,7 +458,7 @@ impl Refill<'_> {
             | Reason::Replay => false,
         };
         let is_open = |place: &Destination, site: &Site| {
-            let is_cold = reason == Reason::Newborn && site.usage.has_starts && !crate::off("WARM");
+            let is_cold = reason == Reason::Newborn && site.usage.has_starts;
             !is_cold && self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
         };
         may_share.then(|| self.least_loaded(process, is_open)).flatten()

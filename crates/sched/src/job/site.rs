@@ -19,8 +19,6 @@ const OVERLOAD: f32 = 0.75;
 const MUCH_FASTER: f32 = 1.5;
 /// However much they wait for home, a core gets no more processes than this.
 pub(super) const MOST_PER_CORE: f32 = 8.0;
-/// A guest with this load and no calls fills its core. On a wide host, such remainders would add up to room for another.
-const NEARLY_WHOLE: f32 = 0.85;
 /// A guest whose calls leave it this much of its speed has a core to itself while there are enough.
 const SEATED: f32 = 0.5;
 /// A process with this much CPU time has begun its work, and has been measured at it.
@@ -167,15 +165,10 @@ impl Usage {
             // Callers come back at random, so cores are all busy only if some of them queue.
             let steady = (meter.load - 0.75 * meter.waiting).max(meter.rate.min(meter.load));
             let is_starting = process.is_starting_away(kinds);
-            let is_whole = is_starting
-                || (steady >= NEARLY_WHOLE
-                    && !process.is_home()
-                    && meter.speed_despite_calls() == 1.0
-                    && !crate::off("WHOLE"));
             let [load, demand] =
-                [steady.max(meter.demand() / MOST_PER_CORE), meter.demand()].map(|it| it.max(is_whole.into()));
+                [steady.max(meter.demand() / MOST_PER_CORE), meter.demand()].map(|it| it.max(is_starting.into()));
             self.has_starts |= is_starting;
-            let is_seated = !process.is_home() && meter.speed_despite_calls() >= SEATED && !crate::off("SEAT");
+            let is_seated = !process.is_home() && meter.speed_despite_calls() >= SEATED;
             self.load += load;
             self.seats += if is_seated { load.max(demand.round()) } else { load };
             self.busy += if meter.is_runnable() && !meter.mostly_waits() { meter.load } else { 0.0 };
@@ -269,9 +262,6 @@ impl Site {
 
     /// How many times as fast as the other's its cores are, as far as a host is believed.
     pub fn pace_beside(&self, other: &Site) -> f32 {
-        if crate::off("PACE") {
-            return 1.0;
-        }
         self.core_speed().zip(other.core_speed()).map_or(1.0, |(own, other)| (own / other).clamp(0.25, 4.0))
     }
 

@@ -82,7 +82,7 @@ impl Tail {
                 laggards.push(Laggard { birth, least_speed, seconds_left });
             }
         }
-        laggards.retain(|it| it.seconds_left > soonest_end || crate::off("SOONEST"));
+        laggards.retain(|it| it.seconds_left > soonest_end);
         laggards.sort_by(|one, other| other.seconds_left.total_cmp(&one.seconds_left));
         laggards
     }

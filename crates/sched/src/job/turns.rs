@@ -194,7 +194,7 @@ impl Terms<'_> {
         let do_hosts_wait = self.sites.iter().any(|(place, site)| *place != Destination::Home && site.idle_cores() > 0);
         // Those of a job with that many cores would only take home's from the keeper, for which all its hosts wait.
         let most = FIRST_STARTS.0 * self.slots.unwrap_or(0);
-        let is_wide = self.sites.values().map(Site::cores).sum::<u32>() > most && !crate::off("SIDE");
+        let is_wide = self.sites.values().map(Site::cores).sum::<u32>() > most;
         let is_first = |process: &Process| {
             let is_homebound = table.kinds[process.kind].venue != Venue::Hosts;
             let from = process.since + if is_homebound { Duration::ZERO } else { HOSTS_LEAD };
