@@ -36,7 +36,7 @@ impl Tail {
     pub fn worker_ended(&mut self, place: &Destination, site: &Site, cpu: Duration) {
         if let Some(speed) = site.core_speed() {
             self.speeds.insert(place.clone(), speed);
-            self.ended = (self.ended.0 + 1, self.ended.1 + speed * cpu.as_secs_f32());
+            self.ended = (self.ended.0 + 1, self.ended.1 + speed * core_seconds(site, cpu));
         }
     }
 
@@ -64,15 +64,16 @@ impl Tail {
         }
     }
 
-    /// The one that would end last is the first. To move one that ends before that one could would gain nothing.
+    /// The one that would end last is the first. Those that will end before it even where they are stay there.
     fn laggards(&self, review: &Review) -> Vec<Laggard> {
         let (now, fastest) = (review.now, self.speeds.values().copied().fold(0.0, f32::max));
         let (mut laggards, mut soonest_end) = (Vec::new(), 0.0_f32);
         for (&birth, process) in review.table.processes.iter().filter(|(_, it)| it.is_running() && it.is_busy()) {
-            let Some(speed) = review.sites[&process.place].core_speed() else { continue };
+            let site = &review.sites[&process.place];
+            let Some(speed) = site.core_speed() else { continue };
             let length = self.ended.1 / self.ended.0.max(1) as f32 / speed;
             // One that has outlived the others will go on for as long again.
-            let seconds_left = (length - process.meter.cpu().as_secs_f32()).abs();
+            let seconds_left = (length - core_seconds(site, process.meter.cpu())).abs();
             soonest_end = soonest_end.max(seconds_left * speed / fastest.max(speed));
             let cost = review.table.move_speed.time_for(process).mul_f32(LEAST_SAVING.0) + LEAST_SAVING.1;
             let least_speed = speed * FASTER.max(seconds_left / (seconds_left - cost.as_secs_f32()));
@@ -107,6 +108,11 @@ impl Tail {
         site.claim(now, claim);
         review.orders.push(Order::Claim(place, claim));
     }
+}
+
+/// How long one of a site's cores takes to give so much CPU time.
+fn core_seconds(site: &Site, cpu: Duration) -> f32 {
+    cpu.as_secs_f32() / site.core_fraction().unwrap_or(1.0)
 }
 
 fn has_link(review: &Review, process: &Process) -> bool {
