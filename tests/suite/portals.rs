@@ -44,8 +44,10 @@ fn a_process_comes_home_to_use_its_own_memory_through_proc_and_stays_while_a_chi
 }
 
 #[test]
-fn a_process_stays_while_an_orphan_has_its_memory_open() {
-    goes_through(&Lab::with_nodes(2), "orphan", &[Some("may share"), MOVES]);
+fn a_process_stays_while_an_orphan_or_only_its_child_has_its_memory_open() {
+    let lab = Lab::with_nodes(2);
+    goes_through(&lab, "orphan", &[Some("may share"), MOVES]);
+    goes_through(&lab, "leave", &[Some("may share"), MOVES]);
 }
 
 #[test]

@@ -99,6 +99,16 @@ static void give_memory_to_orphan(void) {
     await_move();
 }
 
+static void leave_memory_to_child(void) {
+    int memory = open("/proc/self/mem", O_RDWR), line[2];
+    CHECK(pipe(line) == 0);
+    if (fork() == 0) _exit(read(line[0], &(char){0}, 1) != 1 || pwrite(memory, "x", 1, (long)&mark) != 1);
+    CHECK(close(memory) == 0);
+    await_move();
+    CHECK(write(line[1], ".", 1) == 1 && wait(NULL) > 0 && mark == 'x');
+    await_move();
+}
+
 // Sends its memory, or has a child do that, and leaves the message in the socket until it could have moved.
 static void send_memory(int by_child) {
     struct {
@@ -153,6 +163,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "compile")) compile_through_proc();
     else if (!strcmp(argv[1], "give")) give_memory_to_children();
     else if (!strcmp(argv[1], "orphan")) give_memory_to_orphan();
+    else if (!strcmp(argv[1], "leave")) leave_memory_to_child();
     else if (!strcmp(argv[1], "send")) send_memory(0);
     else if (!strcmp(argv[1], "child-sends")) send_memory(1);
     else if (!strcmp(argv[1], "keep")) keep_ring_from_child();

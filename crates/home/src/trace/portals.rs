@@ -3,7 +3,7 @@
 //! In a deputy they lead to the wrong memory. But one that nobody uses does nothing, so a process may leave while its portals
 //! are idle, and comes home before it uses one or gives it to another. It stays while another may have one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -28,6 +28,8 @@ pub const BUSY_RING: &str = "it uses an io_uring, through which the kernel may r
 /// CQSIZE, CLAMP; SUBMIT_ALL, COOP_TASKRUN, TASKRUN_FLAG; SINGLE_ISSUER, DEFER_TASKRUN; and NO_SQARRAY.
 const PLAIN_FLAGS: u64 = 0b1111 << 1 | 0b111 << 7 | 0b11 << 12 | 1 << 16;
 const MOST_RINGS: usize = 64;
+/// How many descendants are searched at a departure, and how many descriptors of each.
+const SEARCHED: (usize, usize) = (16, 64);
 
 #[derive(Default)]
 pub struct Portals {
@@ -54,6 +56,24 @@ fn memory_behind(tid: Pid, descriptor: i32) -> Option<Pid> {
 
 fn is_ring(tid: Pid, descriptor: i32) -> bool {
     Task::of(tid.0).and_then(|task| task.read_link(&format!("fd/{descriptor}"))).is_ok_and(|it| it.as_os_str() == RING)
+}
+
+fn children(Pid(pid): Pid) -> Vec<Pid> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists: String = threads
+        .filter_map(|it| procfs::read(pid, &format!("task/{}/children", it.file_name().display())).ok())
+        .collect();
+    lists.split_whitespace().filter_map(|word| word.parse().ok()).map(Pid).collect()
+}
+
+/// Whether one of the nearest descendants has the process's memory open. Nothing else shows that, once it has closed its own descriptor.
+fn is_open_in_descendant(pid: Pid) -> bool {
+    let mut unseen = VecDeque::from(children(pid));
+    let descendants = std::iter::from_fn(|| unseen.pop_front().inspect(|next| unseen.extend(children(*next))));
+    descendants.take(SEARCHED.0).any(|other| {
+        let numbers = Task::of(other.0).and_then(|task| task.descriptors());
+        numbers.is_ok_and(|all| all.take(SEARCHED.1).any(|number| memory_behind(other, number) == Some(pid)))
+    })
 }
 
 /// A ring as its fdinfo shows it.
@@ -144,7 +164,7 @@ impl Portals {
         let queues = || regions.iter().filter(|region| region.name == RING);
         ensure!(idle == self.rings && queues().all(|region| idle.contains_key(&region.inode)), BUSY_RING);
         ensure!(
-            descriptors.is_empty() || Arc::weak_count(&self.heirs) == 0,
+            Arc::weak_count(&self.heirs) == 0 || descriptors.is_empty() && !is_open_in_descendant(pid),
             "it has an io_uring or its own memory open, which it may share with a process that it has started"
         );
         (self.descriptors, self.queues) = (descriptors, queues().map(|region| region.range.clone()).collect());
