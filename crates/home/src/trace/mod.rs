@@ -5,6 +5,7 @@ pub mod control;
 pub mod details;
 pub mod discard;
 pub mod disposition;
+pub mod fresh_files;
 pub mod fuse;
 pub mod interrupted;
 pub mod kept_file;

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::errno::{ERESTARTNOINTR, ERESTARTSYS};
@@ -23,6 +23,7 @@ use crate::process::Process;
 use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::trace::disposition::Action;
+use crate::trace::fresh_files;
 use crate::turns::Ticket;
 
 /// A thread that has computed for this long without loading anything has started. Python's imports pause for 1 to 5 ms.
@@ -37,6 +38,8 @@ const UNREADY_NS: u64 = 100_000_000;
 const SMALL_BYTES: u64 = 32 << 20;
 /// A process that is kept from the CPU by others loses none of its time to catch up, until it is this much later.
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
+/// A file that was changed this long before a signal was put aside may still be newer than the signal.
+const SIGNAL_AGE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(5);
 /// The most that a process catches up, which is enough for Python to import numpy while it shares a core.
 const LONGEST_TURN: Duration = Duration::from_millis(900);
@@ -91,6 +94,9 @@ struct UnderWay {
     /// How long its turn may last. That is never longer than it was kept waiting.
     owed: Duration,
     stage: Stage,
+    sent_after: SystemTime,
+    /// It has seen a file that has changed since, and so gets its signals before it can act on that.
+    has_news: bool,
 }
 
 enum Stage {
@@ -150,7 +156,10 @@ impl CatchUp {
     }
 
     /// For a thread that is leaving a call.
-    pub fn finish_skipped(&mut self, thread: &Tracee) -> io::Result<()> {
+    pub fn finish_call(&mut self, thread: &Tracee) -> io::Result<()> {
+        if let Some(it) = self.under_way.as_mut().filter(|it| it.tid.0 == thread.tid() && !it.has_news) {
+            it.has_news = fresh_files::has_found_one(thread, &thread.registers()?, it.sent_after);
+        }
         self.skipped.take_if(|call| call.0.0 == thread.tid()).map_or(Ok(()), |call| thread.set_registers(call.1))
     }
 
@@ -262,8 +271,9 @@ impl Process {
         if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed(action)) {
             let ticket = self.job.turns.join(&self.record);
             let stage = Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) };
-            let signals = VecDeque::new();
-            self.catch_up.under_way = Some(Box::new(UnderWay { tid, signals, count: 0, ticket, owed, stage }));
+            let (signals, sent_after) = (VecDeque::new(), SystemTime::now() - SIGNAL_AGE);
+            self.catch_up.under_way =
+                Some(Box::new(UnderWay { tid, signals, count: 0, ticket, owed, stage, sent_after, has_news: false }));
         }
         self.catch_up.is_under_way()
     }
@@ -489,6 +499,7 @@ impl UnderWay {
         let args = registers.args();
         Ok(match registers.orig_rax as i64 {
             _ if !thread.is_in_native_call()? => Step::Waits,
+            _ if self.has_news && fresh_files::has_effect(registers) => Step::Skip(-ERESTARTNOINTR),
             SYS_open | SYS_openat | SYS_stat | SYS_newfstatat | SYS_statx | SYS_access => Step::Loads,
             SYS_execve | SYS_rt_sigaction => Step::Loads,
             SYS_mmap if args[3] & MAP_ANONYMOUS as u64 == 0 => Step::Loads,

@@ -259,7 +259,7 @@ impl Process {
 
     /// First the call is made the program's own again, then its answer is corrected, and then the thread goes on.
     pub(super) async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
-        self.catch_up.finish_skipped(&self.threads.at(tid)?.tracee)?;
+        self.catch_up.finish_call(&self.threads.at(tid)?.tracee)?;
         self.finish_relay(tid)?;
         let thread = self.thread(tid)?;
         let corrects_usage = thread.at_exit.corrects_usage();

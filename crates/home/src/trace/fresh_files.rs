@@ -1,0 +1,71 @@
+//! Whether a call has shown its thread a file that has lately been made or changed, and whether a later one would let others know.
+
+use std::ffi::CStr;
+use std::time::{Duration, SystemTime};
+
+use roam_abi::cpu::{PAGE, Registers};
+use roam_abi::filter;
+use roam_os::tracee::Tracee;
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, openat2, statx};
+
+use super::views::is_read;
+
+/// For a thread that is leaving a call. Folders do not count: siblings that save their state change the one that Python imports from.
+pub fn has_found_one(thread: &Tracee, call: &Registers, since: SystemTime) -> bool {
+    use libc::{SYS_access, SYS_faccessat, SYS_faccessat2, SYS_lstat, SYS_newfstatat, SYS_open, SYS_openat};
+    let ([first, second, ..], nr) = (call.args(), call.orig_rax as i64);
+    let found = if call.result() < 0 {
+        None
+    } else if [SYS_open, libc::SYS_stat, SYS_lstat, SYS_access].contains(&nr) && !has_effect(call) {
+        named(thread, libc::AT_FDCWD, first)
+    } else if [SYS_openat, SYS_newfstatat, libc::SYS_statx, SYS_faccessat, SYS_faccessat2].contains(&nr)
+        && !has_effect(call)
+    {
+        named(thread, first as i32, second)
+    } else if is_read(call.orig_rax) {
+        // The kernel's own files are as new as their first use, and have no blocks.
+        let file = thread.task().and_then(|task| task.descriptor_place(first as i32));
+        file.ok().and_then(status).filter(|file| file.stx_blocks > 0)
+    } else {
+        None
+    };
+    found.is_some_and(|file| {
+        let changed = Duration::new(file.stx_ctime.tv_sec.max(0) as u64, file.stx_ctime.tv_nsec);
+        FileType::from_raw_mode(file.stx_mode.into()).is_file()
+            && changed >= since.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+    })
+}
+
+/// Whether the call sends bytes or a signal, changes a file, or gives an exit status.
+pub fn has_effect(call: &Registers) -> bool {
+    const CHANGES: u64 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
+    match call.orig_rax as i64 {
+        libc::SYS_open => call.args()[1] & CHANGES != 0,
+        libc::SYS_openat => call.args()[2] & CHANGES != 0,
+        libc::SYS_exit_group | libc::SYS_kill => true,
+        _ => filter::is_output(call.orig_rax),
+    }
+}
+
+/// The thread has just looked the path up, so the keeper does without whatever would wait for a server.
+fn named(thread: &Tracee, folder: i32, address: u64) -> Option<Statx> {
+    let (task, mut bytes) = (thread.task().ok()?, [0; libc::PATH_MAX as usize]);
+    let mut len = thread.peek_some(address, &mut bytes[..(PAGE - address % PAGE) as usize]);
+    if !bytes[..len].contains(&0) {
+        len = thread.peek_some(address, &mut bytes);
+    }
+    let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?;
+    let (start, scope) = match path.to_bytes() {
+        path if path.starts_with(b"/proc/") || path.starts_with(b"/sys/") => return None,
+        [b'/', ..] => (task.follow("root"), ResolveFlags::IN_ROOT),
+        _ if folder == libc::AT_FDCWD => (task.follow("cwd"), ResolveFlags::empty()),
+        _ => (task.descriptor_place(folder), ResolveFlags::empty()),
+    };
+    let scope = scope | ResolveFlags::CACHED | ResolveFlags::NO_MAGICLINKS;
+    status(openat2(start.ok()?, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), scope).ok()?)
+}
+
+fn status(file: impl std::os::fd::AsFd) -> Option<Statx> {
+    let wanted = StatxFlags::TYPE | StatxFlags::CTIME | StatxFlags::BLOCKS;
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted).ok()
+}
