@@ -42,3 +42,20 @@ By reading; nothing was built for these.
 | a FUSE server hears of the SIGCONT | **no cure while the thread is seized.** Linux wakes it inside the sender's `kill`, and it queues the interruption before it reaches any stop. Letting it go for the call would fail the calls that its filter shows, and lose it if the keeper died |
 | a signalfd finds an ignored signal | **no cure for a tracer alone.** The same `kill` queues the signal and makes the signalfd ready. A reader can be in an `epoll` set, a polled ring or another process's copy of that set, and so need make no call that could be stopped. A plain `read` could be amended, at a stop for each |
 | a short `MSG_PEEK` or last message, a registered timeout, a closed descriptor | curable, each by a repair of its own: repeat the peek unless `SO_PEEK_OFF` is set; shorten the message's header; follow `io_uring_register`; keep the file. **Open** |
+
+## The peek
+A peek with `MSG_WAITALL` is now made again from its start, or goes on if `SO_PEEK_OFF` is set (`tests/programs/regressions/whole-peek.c`).
+The test showed more than was known. A `recv` of that kind was not shielded at all, and an ignored signal cut it too. All eight of its peeks had got four bytes of eight.
+The cost is that a guest comes home for such a `recv`, as it did for the `recvmsg`.
+
+The last message of a `recvmmsg`, the registered timeout and the closed descriptor stay open. The first needs two further calls in turn, and bytes may already have gone to the next message.
+
+## Second reading
+By reading.
+
+**The signalfd: refuted.** The argument takes the signalfd's set as given. But the keeper sees every call that changes an action or a mask, and can change that set through a duplicate. It could leave out a signal while that is ignored and no thread blocks it,
+and then hide it as usual. No reader would find it, however it reads. The argument holds only while some threads block the signal and others do not, or for a signalfd that two processes share.
+It was not built, since the keeper would have to follow each signalfd through `dup`, forks and messages. So this is open, and no limit.
+
+**The FUSE server: it holds for a `close`, an exit and an exec**, which only the thread can make. A read or a write could be made by an untraced thread of the keeper's, as is done for a pipe whose descriptor has been closed.
+That would stop each such call, and show the server another PID. For those it is a choice.

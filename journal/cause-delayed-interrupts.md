@@ -92,3 +92,19 @@ The handler came first in all of 100,000 rounds. So it is a wrong answer.
 
 A count of signals would not close it by itself. Home would know that the signal came first, which it knows today, but not whether the sender had the lock then. It would have to put the signal before every take,
 and Python then dies with its lock as often as it is at that, which `ctrl-c-busy-lock` forbids. A cure has to note the values of the recipient's semaphores inside the sender's `kill`. That was not built.
+
+## A sender that has the semaphore
+The native trial was repeated for 2.6 million rounds, and the handler came first in all. Under roam `tests/cases/ctrl-c-from-holder` showed the gap in its first round.
+
+The keeper now looks at the sender's mappings when it first sees the signal. If that has the semaphore, has ended or cannot be looked at, the threads forget that it was free. A take then yields, and the signal comes first.
+
+| option | verdict |
+|---|---|
+| let no take go before the signal | exact, but `ctrl-c-busy-lock` fails, as above |
+| only if no other process maps the semaphore | nearly exact, and that case would pass, since its lock is its own. But every real pool's worker would then yield at each take, and die with the lock if its parent is a second late |
+| read the values inside the `kill` | a BPF program there can read only the sender's memory. It would have to walk the recipient's page tables, and be told each semaphore's address |
+| **only if the sender does not map it** | chosen. A key, a shell's `kill`, `timeout` and a notebook keep the delay |
+
+**Still open:** the holder is a third process, or typed the key, or unmaps the semaphore at once, and has posted before the keeper sees the stop. That is a choice against hanging pools, and no proof.
+
+**Cost.** A SIGINT from a command that ends at once, or from another user, finds a worker at its lock more often.

@@ -1,6 +1,6 @@
 # A `sigaltstack` of all zeros differed after a move
 
-The [cure](#the-cure) and [its last two parts](#the-last-two-details) are at the end. The sections before it say how things stood until then.
+The [cure](#the-cure), [two more details](#the-last-two-details) and [the vfork child](#the-vfork-child) are at the end. The sections before it say how things stood until then.
 
 ## The problem
 Linux stores flags of either 0 or `SS_DISABLE` for a thread without a signal stack, and shows `SS_DISABLE` for both. A `sigaltstack` of all zeros succeeds in the first state and gives ENOMEM in the second. A move leaves the second.
@@ -61,3 +61,21 @@ Stopping each `sigaltstack` instead would have been less code. But it costs ever
 If it comes home before its exec, it and its new program have `SS_DISABLE`. The cure is to stop its `sigaltstack` on a host, and to have the keeper pretend too. It is not built.
 
 **Cost.** A vfork away takes one more stop on its host, and as a rule its exec one round trip less. An exec after a fork away takes one round trip more. Neither was timed.
+
+## The vfork child
+The rest of the pretence is now built, and `tests/cases/vfork-stack-flags` passes. It has grown to seven kinds of child, of which six failed before.
+
+On a host such a child wears a filter that shows its `sigaltstack`, and comes home for that call. Its image says that it has zeros. At home it then stops at every call until it execs or sets a stack (`home/src/process/stops/empty_stacks.rs`):
+
+| what tells the states apart | what the keeper does |
+|---|---|
+| a call of all zeros | makes it a mere query |
+| a frame | corrects it, at a trap before the handler's first instruction |
+| an exec | first gives the thread a stack with flags of 0, and takes that back if the exec fails. No signal is taken in between |
+| a fork | passes the pretence on, and keeps that child at home until its exec |
+
+**A wrong guess** was that every call is seen at its entry in one place. The call for which a guest has come home is entered by `reenter`, which needs the same hook.
+
+**Cost.** One filter for each vfork away whose parent has zeros, as under `awk`, `uv` or `cargo`. It was not timed. Other processes pay nothing.
+
+**Left, by reading:** if such a child has put on a seccomp filter of its own, or its parent had one, the keeper makes no call in it, and its new program gets `SS_DISABLE`.

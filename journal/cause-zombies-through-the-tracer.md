@@ -64,3 +64,6 @@ So the moment cannot be removed, and can only be hidden from a waiter, by stoppi
 - **A parent outside the job** wears no filter and has no tracer. There is no cure for it at user level.
 - **A parent inside the job** could be stopped at every wait that does not block, as is done under FUSE. That is a cure, and it was not built. Python's `multiprocessing` polls all its children whenever it starts another,
   so a pool of 2,000 would stop two million times, which at 30 to 60 µs each is a minute or two. Stopping only those that have made a pidfd is the repair that was there before, and misses one from elsewhere.
+
+**Second reading**, with nothing built. For a parent outside the job it holds. Two more ways were looked for. A tracing thread that ends lets its tracees go without a stop, but it cannot know of the kill before the zombie is there.
+And a first process that is only a stand-in for the program would not have its PID. For a parent inside, it is open, as is said.

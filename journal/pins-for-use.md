@@ -27,7 +27,7 @@ A ring that was closed may live on elsewhere, so that keeps the process too.
 
 ## `/proc/self/mem`
 Any call that names the descriptor is made at home. So is any that could hand it on: a fork, `sendmsg`, `pidfd_getfd`. The process stays while a forked relative lives, or a descendant has the descriptor.
-One that was sent over a socket, or left to an orphan through an exec, before the departure is not found. Its holder is like one that has opened `/proc/PID/mem` from outside.
+One that was sent over a socket, or left to an orphan through an exec, before the departure is not found. Its holder is like one that has opened `/proc/PID/mem` from outside. That was [mended later](cause-portals-given-away.md).
 
 Letting the runner write into the body would save the moves. It was not built: it needs the host's kernel to allow forced writes as home's does, and a place in the log for replays.
 The cost shows in short runs. Six Julias with three stages of about a second, each compiling, had 33% of their CPU time away on three nodes, and came home 11 times.

@@ -25,3 +25,8 @@ Giving up after some time is no better. It ends a process by SIGPWR that would h
 
 ## Test
 `tests/cases/hung-server-return`, which is expected to fail.
+
+## Second reading
+By reading. The table holds, but **not that the only exact way is to copy every page that may change.** A host could map such pages without the right to write, as it does a stand-in, and at the first store have the deputy make its own copy.
+Natively too the server may be needed at just that store, and home would hold only the pages that the process has changed. It would cost a trip for each such page or run of pages, in the data of every library, and the runner would have to hide the protection from calls and from `/proc`.
+That was not built. So the case is open, and not impossible. It is a wait, and no wrong byte.

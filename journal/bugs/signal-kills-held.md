@@ -25,7 +25,7 @@ free their cores, so their siblings are let go or moved microseconds before thei
 CPU time at home, or its first 50 ms away. In the second case it comes home to catch up.
 
 What remains: a process that reads a pipe or sleeps before it sets its handler, that loads for over 0.9 s first, or that gets a real-time signal, still takes the signal
-too early ([slow-start-killed](slow-start-killed.md) mends short sleeps). While it catches up, a process can see a file or shared memory that was changed just after the signal.
+too early ([slow-start-killed](slow-start-killed.md) mends short sleeps). While it catches up, a process can see a file or shared memory that was changed just after the signal. For files that was [narrowed later](../cause-news-while-catching-up.md).
 
 ## Test
 `tests/cases/signal-kills-held`. `signals-for-held` checks the sender, the order against a pipe, SIGTERM for Python, and that Ctrl-C ends 300 wrappers with their children.
