@@ -23,3 +23,14 @@ No fix was written. The deputy would have to take several signals before the bod
 
 ## Test
 `tests/cases/queued-in-crowd`, which is expected to fail.
+
+## Why it stays a limit
+It is a delay, and no wrong answer: every handler runs, once and in order. A native process that gets little of a core gives the case's count too, since SIGUSR1 overtakes the signals that are still queued.
+
+A cure needs two handlers without a trip between them, and neither order of that is exact.
+- If home first takes several signals from its queue, a handler may then block the rest, or ignore them, or leave by `longjmp`. They would have to be put back at the front of the queue, and no call does that.
+  Meanwhile the queue would look shorter to a sender at `RLIMIT_SIGPENDING`.
+- If the runner uses copies, and home takes them afterwards, another thread, or a signal with a lower number, may have come first at home. That could be undone for a process with one thread whose handlers make no call,
+  but a host's loss and the log of `--recover` would both have to know which copies were used. That is possible in principle, and was not built.
+
+Priority is no cure: it gave 151 and 172 of the 600. Ordinary placement makes no such crowd.

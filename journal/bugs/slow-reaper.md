@@ -1,5 +1,7 @@
 # A parent that is away sees lost children late if its home is overloaded
 
+**Mended:** see [the cause](../cause-lost-children-wait.md).
+
 **Mostly mended:** see [guest-signals](../guest-signals.md#a-parent-that-reaps-on-an-overloaded-home). What follows is from before that.
 
 **Open.** It is what the fix of [starved-keeper](starved-keeper.md#what-remains) has left, and that file has the details.

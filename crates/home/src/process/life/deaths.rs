@@ -62,6 +62,7 @@ impl Process {
         self.report_loss(reason);
         self.record.hold.set(None);
         self.drop_body();
+        self.hasten_end();
         self.fatal_signal = Some(FatalSignal(self.pid, libc::SIGPWR));
         if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)) {
             self.job.balancer.tell(|policy, now| policy.lost_child(now, parent.pid));

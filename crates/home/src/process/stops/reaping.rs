@@ -43,6 +43,13 @@ impl Process {
         self.order(Order::Reaping(true));
     }
 
+    /// A lost process needs several turns at a core to end, and its parent waits for that. It runs no more of its program.
+    pub fn hasten_end(&self) {
+        for task in self.threads.values().filter_map(|thread| thread.tracee.task().ok()) {
+            let _ = task.niceness().and_then(|own| task.set_niceness((own - DEPUTY_STEPS).max(LEAST_NICENESS)));
+        }
+    }
+
     pub fn review_reaping(&mut self) {
         if self.reaping.queued_ns.take_if(|_| !self.job.losses.are_unseen()).is_some() {
             self.take_niceness_back();
