@@ -141,7 +141,15 @@ impl Task {
 
     /// The numbers of its descriptors.
     pub fn descriptors(&self) -> io::Result<impl Iterator<Item = i32> + use<>> {
+        self.descriptors_from(0)
+    }
+
+    pub fn descriptors_from(&self, first: i32) -> io::Result<impl Iterator<Item = i32> + use<>> {
         let folder = self.even_if_undumpable(|| self.open("fd", OFlags::RDONLY | OFlags::DIRECTORY))?;
+        if first > 0 {
+            // The numbers are the positions, after `.` and `..`.
+            rustix::fs::seek(&folder, rustix::fs::SeekFrom::Start(first as u64 + 2))?;
+        }
         let entries = Dir::new(folder)?.map_while(Result::ok);
         Ok(entries.filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok()))
     }

@@ -33,7 +33,8 @@ pub fn place(job: &Job, record: &Record) -> String {
         Some(host) => (format!("on {host}"), facts.why.clone().or_else(|| Some("it was born there".to_owned()))),
         None => {
             let pin = facts.pin().map(|pin| format!("{pin}; that pins it until its next exec"));
-            let obstacle = || obstacles::at_a_glance(pid, &job.spec).err().map(|obstacle| obstacle.to_string());
+            let obstacle =
+                || obstacles::at_a_glance(pid, &job.spec, usize::MAX).err().map(|obstacle| obstacle.to_string());
             (format!("at home, on {},", job.home()), pin.or_else(obstacle).or(facts.why.clone()))
         }
     };

@@ -11,6 +11,7 @@ pub mod interrupted;
 pub mod kept_file;
 pub mod leaving;
 pub mod obstacles;
+pub mod pipes;
 pub mod portals;
 pub mod privileges;
 pub mod rings;

@@ -12,6 +12,7 @@ use roam_protocol::local::KeeperSpec;
 use roam_stub::layout::ZONE;
 
 use super::containers;
+use super::pipes;
 use super::portals::RING;
 use super::views::ProcFile;
 
@@ -33,15 +34,26 @@ static STREAK: AtomicU64 = AtomicU64::new(0);
 
 /// Spares a move that would be refused. The move itself looks again, and one that is held loses nothing by the attempt.
 pub fn foresee(pid: Pid, is_held: bool, job: &KeeperSpec) -> anyhow::Result<()> {
-    if is_held && STREAK.load(Relaxed) >= CONVINCING_STREAK { Ok(()) } else { at_a_glance(pid, job).map(drop) }
+    if is_held && STREAK.load(Relaxed) >= CONVINCING_STREAK {
+        Ok(())
+    } else {
+        at_a_glance(pid, job, pipes::FEW).map(drop)
+    }
 }
 
-/// What can be seen without stopping the process. Returns its [portals](super::portals), which take a closer look.
-pub fn at_a_glance(pid: Pid, job: &KeeperSpec) -> anyhow::Result<Vec<i32>> {
-    look(pid, job).inspect(|_| _ = STREAK.fetch_add(1, Relaxed)).inspect_err(|_| STREAK.store(0, Relaxed))
+/// Descriptors that have been looked at.
+pub struct Seen {
+    pub descriptors: Vec<i32>,
+    /// The [portals](super::portals) among them, which take a closer look.
+    pub portals: Vec<i32>,
 }
 
-fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<Vec<i32>> {
+/// What can be seen without stopping the process, and in so many of its descriptors.
+pub fn at_a_glance(pid: Pid, job: &KeeperSpec, descriptors: usize) -> anyhow::Result<Seen> {
+    look(pid, job, descriptors).inspect(|_| _ = STREAK.fetch_add(1, Relaxed)).inspect_err(|_| STREAK.store(0, Relaxed))
+}
+
+fn look(Pid(pid): Pid, job: &KeeperSpec, descriptors: usize) -> anyhow::Result<Seen> {
     let task = Task::of(pid)?;
     ensure!(Index::open(pid)?.at(ZONE.start).is_none_or(|region| region.range.start == ZONE.start), ZONE_TAKEN);
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
@@ -56,8 +68,14 @@ fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<Vec<i32>> {
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
         "it has a timer on a CPU clock"
     );
-    let portal = |number| leads_into(Pid(pid), &task, number).map(|owner| owner.and(Some(number))).transpose();
-    task.descriptors()?.filter_map(portal).collect()
+    let descriptors = Vec::from_iter(task.descriptors()?.take(descriptors));
+    Ok(Seen { portals: portals_among(Pid(pid), &task, &descriptors)?, descriptors })
+}
+
+/// Fails for a descriptor that is an obstacle.
+pub fn portals_among(pid: Pid, task: &Task, descriptors: &[i32]) -> anyhow::Result<Vec<i32>> {
+    let portal = |number| leads_into(pid, task, number).map(|owner| owner.and(Some(number))).transpose();
+    descriptors.iter().copied().filter_map(portal).collect()
 }
 
 pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";

@@ -186,9 +186,9 @@ impl Views {
     }
 
     /// For a parked process that is about to leave: takes over the reads that it has begun natively.
-    pub fn take_over(&mut self, pid: Pid) -> io::Result<()> {
+    pub fn take_over(&mut self, pid: Pid, descriptors: &[i32]) -> io::Result<()> {
         let task = Task::of(pid.0)?;
-        for descriptor in task.descriptors()? {
+        for &descriptor in descriptors {
             let Some(ProcFile { path, tid, view: Some(view), .. }) = ProcFile::of(&task, descriptor) else {
                 continue;
             };

@@ -40,7 +40,8 @@ use crate::process::states::Role;
 use crate::process::stops::accounting;
 use crate::process::thread::State;
 use crate::trace::interrupted::{Interrupted, SavedCall};
-use crate::trace::obstacles;
+use crate::trace::obstacles::{self, Seen};
+use crate::trace::pipes;
 use crate::trace::portals;
 use crate::trace::privileges;
 use crate::trace::transfer::Transfer;
@@ -89,10 +90,10 @@ impl Process {
     /// Gives the process the stub and captures it. `detach` undoes this.
     pub async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
         ensure!(!self.threads.has_vfork_child(self.pid), "it is in the middle of a vfork");
-        let portals = obstacles::at_a_glance(self.pid, &self.job.spec)?;
+        let mut seen = obstacles::at_a_glance(self.pid, &self.job.spec, pipes::FEW)?;
         privileges::check_all(&self.threads.tids(), self.job.spec.uid)?;
         ensure!(self.received_bytes()? <= MOST_RECEIVED_BYTES, "it is in the middle of a long read");
-        self.program.views.take_over(self.pid)?;
+        self.program.views.take_over(self.pid, &seen.descriptors)?;
         let leader = self.thread(self.pid)?.tracee.clone();
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
         for tid in self.threads.tids() {
@@ -123,6 +124,7 @@ impl Process {
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
         let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
         script::call_in_stub(&leader, libc::SYS_mmap, args).await?;
+        self.look_at_further_descriptors(&leader, &mut seen).await?;
 
         let (state, mut threads, usage) = self.capture_threads().await?;
         let deputy = self.role.deputy_mut().context("no deputy")?;
@@ -134,7 +136,7 @@ impl Process {
         {
             deputy.arguments.end = stack.range.end;
         }
-        self.program.portals.survey(self.pid, portals, &regions)?;
+        self.program.portals.survey(self.pid, seen.portals, &regions)?;
         let mut mappings = stand_in;
         for parts in regions
             .chunk_by(|one, next| !one.shared && !next.shared && one.inode == next.inode && one.name == next.name)
@@ -181,6 +183,17 @@ impl Process {
             self.transit().pages_to_save = Some(Memory { blank, ..Memory::new(pages.file.try_clone()?, own) });
         }
         Ok((image, pages))
+    }
+
+    async fn look_at_further_descriptors(&mut self, leader: &Tracee, seen: &mut Seen) -> anyhow::Result<()> {
+        let Some(last) = seen.descriptors.get(pipes::FEW - 1) else { return Ok(()) };
+        let (further, task) = (pipes::all_but_pipes(leader, last + 1).await?, leader.task()?);
+        seen.portals.extend(obstacles::portals_among(self.pid, &task, &further)?);
+        self.program.views.take_over(self.pid, &further)?;
+        seen.descriptors.extend(further);
+        let body = self.transit().epoch;
+        self.settle_deferral(body, &task, || Ok(seen.descriptors.iter().copied()));
+        Ok(())
     }
 
     async fn complete_signal_stacks(&mut self, threads: &mut [ThreadImage]) -> anyhow::Result<()> {

@@ -40,15 +40,24 @@ impl Process {
         }
     }
 
+    /// Whether that body may defer calls, which is found out once. `descriptors` must include all those of files.
+    pub fn settle_deferral<Numbers: Iterator<Item = i32>>(
+        &mut self,
+        body: Epoch,
+        task: &Task,
+        descriptors: impl FnOnce() -> io::Result<Numbers>,
+    ) -> bool {
+        let Some(deputy) = self.role.deputy_mut() else { return false };
+        let may_defer = || self.job.spec.recovery.is_none() && descriptors().is_ok_and(|all| can_catch_up(task, all));
+        let known = deputy.deferral.filter(|terms| terms.body == body);
+        deputy.deferral.insert(known.unwrap_or_else(|| Terms { body, may_defer: may_defer() })).may_defer
+    }
+
     pub fn offer_room(&mut self, task: &Task, offer: fn(u64) -> Deferral) {
-        let Some((body, deputy)) = self.record.live().map(|body| body.epoch).zip(self.role.deputy_mut()) else {
-            return;
-        };
-        let survey = || Terms { body, may_defer: self.job.spec.recovery.is_none() && can_catch_up(task) };
-        let terms = deputy.deferral.filter(|terms| terms.body == body).unwrap_or_else(survey);
-        deputy.deferral = Some(terms);
+        let may_defer =
+            self.record.live().is_some_and(|body| self.settle_deferral(body.epoch, task, || task.descriptors()));
         let promise = |open| self.record.descriptor_limit.promise(self.pid.0, open + SPARE_DESCRIPTORS);
-        if terms.may_defer && count_descriptors(task).is_ok_and(promise) {
+        if may_defer && count_descriptors(task).is_ok_and(promise) {
             let taken = task.descriptors().map_or(u64::MAX, |all| {
                 all.take_while(|number| *number < u64::BITS as i32).fold(0, |taken, number| taken | 1 << number)
             });
@@ -161,7 +170,7 @@ impl Process {
 
 /// A security module may refuse it a descriptor or a mapping, and strict accounting a mapping. And a record lock goes with any
 /// `close` of its file, even one that the runner has left out.
-fn can_catch_up(task: &Task) -> bool {
+fn can_catch_up(task: &Task, descriptors: impl Iterator<Item = i32>) -> bool {
     let label = procfs::read(task.tid(), "attr/current").unwrap_or_default();
     let is_unconfined = label.is_empty() || label.starts_with("kernel") || label.contains("unconfined");
     let is_file = |number: &i32| {
@@ -170,9 +179,7 @@ fn can_catch_up(task: &Task) -> bool {
     };
     let has_no_lock =
         |number| procfs::read(task.tid(), &format!("fdinfo/{number}")).is_ok_and(|it| !it.contains("POSIX"));
-    is_unconfined
-        && !Policy::read().is_strict
-        && task.descriptors().is_ok_and(|all| all.filter(is_file).all(has_no_lock))
+    is_unconfined && !Policy::read().is_strict && descriptors.filter(is_file).all(has_no_lock)
 }
 
 fn count_descriptors(task: &Task) -> io::Result<u64> {
