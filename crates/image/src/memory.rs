@@ -34,7 +34,7 @@ const CHARGED_PIECE_BYTES: u64 = 1 << 30;
 /// No kernel lets a program map lower than this unless it is told to.
 pub(crate) const LOWEST: u64 = 64 << 10;
 /// A template is these two mappings. A body carves its own out of them, so that each is in one piece, as `mremap` needs.
-pub(crate) const EXTENTS: [Range<u64>; 2] = [LOWEST..ZONE.start, ZONE.end..USER_END];
+pub const EXTENTS: [Range<u64>; 2] = [LOWEST..ZONE.start, ZONE.end..USER_END];
 
 pub fn overlaps(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end

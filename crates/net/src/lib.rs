@@ -1,6 +1,7 @@
 //! How roam's processes talk: mutual TLS between nodes, sealed datagrams for gossip, and unix sockets on one node.
 
 pub mod blob;
+pub mod changes;
 pub mod channel;
 pub mod charter;
 pub mod enrolment;

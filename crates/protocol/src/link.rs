@@ -13,6 +13,7 @@ use crate::image::{FailedFrame, FileId, Image, Limits, Rights};
 use crate::input::{FromInput, ToInput};
 use crate::leased_view::{Ask, Reply};
 use crate::marshal::{Outputs, Packet};
+use crate::ranges::Ranges;
 use crate::replay::{Entries, ImageKey, Progress, ReplayPlan};
 use crate::usage::Usage;
 use crate::views::{ProcSample, View};
@@ -242,7 +243,18 @@ pub struct Plan {
     pub source: NodeId,
     /// A few pages from home come at once, in the form that a connection would bring them in.
     pub pages: Option<ByteBuf>,
+    /// So do those of a young fork.
+    pub changes: Vec<Change>,
     pub replay: Option<ReplayPlan>,
+}
+
+/// Pages, as their compressed differences from those of the image's template.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub ranges: Ranges,
+    /// Of the pages themselves.
+    pub hash: [u8; 32],
+    pub packed: ByteBuf,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

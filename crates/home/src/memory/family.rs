@@ -14,7 +14,7 @@ use roam_os::task::Task;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::{Image, Inheritance};
-use roam_protocol::ranges;
+use roam_protocol::ranges::{self, Ranges};
 use tokio::sync::Mutex;
 
 use super::snapshot::{Departing, Snapshot};
@@ -68,7 +68,8 @@ struct Snapshots {
 
 impl Snapshots {
     fn may_renew(&mut self) -> bool {
-        let misses = if self.users == 1 { self.misses + 1 } else { 0 };
+        // The fork that took it may have yet to be counted.
+        let misses = if self.users.max(self.latest.is_some().into()) == 1 { self.misses + 1 } else { 0 };
         self.passed_over += 1;
         if self.passed_over < 4u32.saturating_pow(misses) {
             return false;
@@ -143,31 +144,51 @@ impl Member {
         if self.family.forks.get() < 2 || ranges::bytes(&candidates) < WORTHWHILE_BYTES {
             return Ok(None);
         }
-        let mut snapshots = self.family.snapshots.lock().await;
         let departing = Departing { job, leader, image, birth: self.birth };
-        let mut inheritance = match &snapshots.latest {
-            Some(snapshot) => snapshot.inheritance(departing, &candidates).await.ok(),
-            None => None,
+        let Some((snapshot, inheritance)) = self.inherit(departing, &candidates, &pages.ranges).await? else {
+            return Ok(None);
         };
-        let inherited = inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
-        let besides = family::shared_pages(leader, &ranges::subtract(&candidates, inherited))?;
-        if ranges::bytes(&besides) >= WORTHWHILE_BYTES.max(ranges::bytes(inherited) / STALE_DIVISOR)
-            && !job.has_subreaper.get()
-            && snapshots.may_renew()
-        {
-            let common = family::shared_pages(leader, &candidates)?;
-            let snapshot = snapshots.latest.insert(Arc::new(Snapshot::take(departing, common).await?));
-            tokio::task::spawn_local(retire(Arc::downgrade(&self.family), Arc::downgrade(snapshot)));
-            inheritance = snapshot.inheritance(departing, &candidates).await.ok();
-        }
         // For less, its host would fetch and keep more than it is spared.
-        let is_worthwhile =
-            |inheritance: &Inheritance| 2 * ranges::bytes(&inheritance.ranges) >= inheritance.template.contents.len;
-        Ok(inheritance.filter(is_worthwhile).and_then(|inheritance| {
-            family::bequeath(image, pages, inheritance);
-            (snapshots.users, snapshots.inherited) = (snapshots.users.saturating_add(1), Some(Instant::now()));
-            snapshots.latest.clone()
-        }))
+        if 2 * ranges::bytes(&inheritance.ranges) < snapshot.inheritable_bytes() {
+            return Ok(None);
+        }
+        family::bequeath(image, pages, inheritance);
+        let mut snapshots = self.family.snapshots.lock().await;
+        (snapshots.users, snapshots.inherited) = (snapshots.users.saturating_add(1), Some(Instant::now()));
+        Ok(Some(snapshot))
+    }
+
+    /// From the latest snapshot, or from a new one if that is stale. Siblings compare themselves with it side by side.
+    async fn inherit(
+        &self,
+        departing: Departing<'_>,
+        candidates: &Ranges,
+        own: &Ranges,
+    ) -> anyhow::Result<Option<(Arc<Snapshot>, Inheritance)>> {
+        let Departing { job, leader, .. } = departing;
+        loop {
+            let latest = self.family.snapshots.lock().await.latest.clone();
+            let inheritance = match &latest {
+                Some(snapshot) => snapshot.inheritance(departing, candidates).await.ok(),
+                None => None,
+            };
+            let inherited = inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
+            let besides = family::shared_pages(leader, &ranges::subtract(candidates, inherited))?;
+            if ranges::bytes(&besides) < WORTHWHILE_BYTES.max(ranges::bytes(inherited) / STALE_DIVISOR) {
+                return Ok(latest.zip(inheritance));
+            }
+            let mut snapshots = self.family.snapshots.lock().await;
+            if snapshots.latest.as_ref().map(Arc::as_ptr) != latest.as_ref().map(Arc::as_ptr) {
+                continue;
+            } else if job.has_subreaper.get() || !snapshots.may_renew() {
+                return Ok(latest.zip(inheritance));
+            }
+            let snapshot = Arc::new(Snapshot::take(departing, own, family::shared_pages(leader, candidates)?).await?);
+            snapshots.latest = Some(snapshot.clone());
+            tokio::task::spawn_local(retire(Arc::downgrade(&self.family), Arc::downgrade(&snapshot)));
+            let inheritance = snapshot.inheritance(departing, candidates).await.ok();
+            return Ok(Some(snapshot).zip(inheritance));
+        }
     }
 }
 

@@ -11,12 +11,16 @@ use anyhow::{Context, ensure};
 use roam_image::script::Script;
 use roam_image::{family, memory, process};
 use roam_net::blob::{Blob, Place};
+use roam_net::changes;
+use roam_net::pages::Memory;
 use roam_os::locked::Locked;
 use roam_os::procfs::Stat;
 use roam_os::tracee::{Frozen, Tracee, Wakeup};
 use roam_protocol::Pid;
-use roam_protocol::image::{Image, Inheritance, Template};
+use roam_protocol::image::{Backing, Image, Inheritance, Mapping, Template, Trait};
+use roam_protocol::link::Change;
 use roam_protocol::ranges::{self, Ranges};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use crate::job::Job;
@@ -24,11 +28,17 @@ use crate::job::Job;
 /// Pages in other frames are compared byte by byte if they are this many, and a sample says that it will pay.
 const COMPARED_FROM_BYTES: u64 = 1 << 20;
 const SAMPLES: u64 = 16;
+const MOST_COPIED_BYTES: u64 = changes::MOST_BYTES;
 const ADOPTS_ORPHANS: &str = "a process of the job adopts orphans";
 
 pub struct Snapshot {
     template: Template,
+    /// The template's pages that no body inherits: those that the first fork had changed, and the libraries' data. Its siblings' will
+    /// be much like them. The snapshot holds copies, since it must keep no file.
+    copied: Ranges,
     holder: Locked<Arc<Holder>>,
+    /// Held by a fork that has most pages in other frames, so that its siblings wait until the snapshot has followed it.
+    following: Mutex<()>,
 }
 
 struct Holder {
@@ -49,25 +59,47 @@ pub struct Departing<'a> {
 }
 
 impl Snapshot {
-    pub async fn take(departing: Departing<'_>, common: Ranges) -> anyhow::Result<Self> {
+    pub async fn take(departing: Departing<'_>, own: &Ranges, common: Ranges) -> anyhow::Result<Self> {
         let process = fork_orphan(departing.job, departing.leader).await?;
-        let ranges = family::same_pages(departing.leader, &process.0, &common)?;
-        let place = Place::pages(memory_of(&process.0)?, &ranges);
-        isolate(&process.0, departing.image, &ranges).await?;
+        let shared = family::same_pages(departing.leader, &process.0, &common)?;
+        // The stack has the command line.
+        let others = departing.image.mappings.iter().filter(|mapping| !mapping.traits.contains(&Trait::GrowsDown));
+        let others = ranges::intersect(&Vec::from_iter(others.map(|mapping| mapping.range.clone())), &memory::EXTENTS);
+        let mut copied = ranges::subtract(&ranges::intersect(own, &others), &shared);
+        // A host keeps a template only while its bodies share most of it.
+        if ranges::bytes(&copied) > MOST_COPIED_BYTES.min(ranges::bytes(&shared) / 2) {
+            copied.clear();
+        }
+        let (ranges, from, memory) =
+            (ranges::union(&shared, &copied), memory_of(departing.leader)?, memory_of(&process.0)?);
+        isolate(&process.0, departing.image, &shared, &copied).await?;
         let audience = departing.job.files.audiences.job();
-        let blob = spawn_blocking(move || Blob::of(place, audience)).await??;
+        let (all, missing) = (ranges.clone(), copied.clone());
+        let complete = move || {
+            family::copy_pages(&from, &memory, &missing)?;
+            Blob::of(Place::pages(memory, &all), audience)
+        };
+        let blob = spawn_blocking(complete).await??;
         let template = Template { pid: Pid(process.0.tid()), contents: blob.id, ranges };
-        Ok(Self { template, holder: Holder::new(departing, process, blob).into() })
+        Ok(Self { template, copied, holder: Holder::new(departing, process, blob).into(), following: Mutex::new(()) })
     }
 
     /// Those of `candidates` that the fork has in common with it.
     pub async fn inheritance(&self, departing: Departing<'_>, candidates: &Ranges) -> anyhow::Result<Inheritance> {
-        let (holder, candidates) = (self.holder.borrow().clone(), ranges::intersect(candidates, &self.template.ranges));
-        let same = family::same_pages(departing.leader, &holder.process.0, &candidates)?;
+        let candidates = ranges::intersect(candidates, &self.template.ranges);
+        let look = || {
+            let holder = self.holder.borrow().clone();
+            family::same_pages(departing.leader, &holder.process.0, &candidates).map(|same| (holder, same))
+        };
+        let ((mut holder, mut same), mut _turn) = (look()?, None);
+        if 2 * (ranges::bytes(&candidates) - ranges::bytes(&same)) >= self.inheritable_bytes() {
+            _turn = Some(self.following.lock().await);
+            (holder, same) = look()?;
+        }
         let equal = holder.compare(departing.leader, ranges::subtract(&candidates, &same)).await?;
         let ranges = ranges::union(&same, &equal);
         // Its younger siblings will have these frames too, and comparing frames is a hundred times faster.
-        if 2 * ranges::bytes(&equal) >= self.template.contents.len && departing.birth > holder.birth {
+        if 2 * ranges::bytes(&equal) >= self.inheritable_bytes() && departing.birth > holder.birth {
             match self.follow(departing, &holder, &ranges).await {
                 Ok(holder) => drop(self.holder.replace(holder)),
                 Err(error) => tracing::debug!("the snapshot keeps its frames: {error:#}"),
@@ -77,22 +109,38 @@ impl Snapshot {
         Ok(Inheritance { template: Template { pid, ..self.template.clone() }, ranges })
     }
 
+    /// Packs what it can of a parked fork's own pages into `room_bytes`. Returns the rest too.
+    pub async fn changes(&self, mut pages: Memory, room_bytes: u64) -> io::Result<(Vec<Change>, Memory)> {
+        let holder = self.holder.borrow().clone();
+        let common = Memory::new(memory_of(&holder.process.0)?, self.template.ranges.clone());
+        spawn_blocking(move || Ok((changes::take(&mut pages, &common, room_bytes as usize)?, pages))).await?
+    }
+
     /// It takes little memory of its own, since the family still has those pages at home.
     pub fn is_shared(&self) -> bool {
-        family::is_mostly_shared(&self.holder.borrow().process.0, &self.template.ranges)
+        family::is_mostly_shared(&self.holder.borrow().process.0, &self.inheritable())
+    }
+
+    pub fn inheritable_bytes(&self) -> u64 {
+        self.template.contents.len - ranges::bytes(&self.copied)
+    }
+
+    fn inheritable(&self) -> Ranges {
+        ranges::subtract(&self.template.ranges, &self.copied)
     }
 
     /// The same bytes in a fork of the fork, which has most of them already: those of `equal`.
     async fn follow(&self, departing: Departing<'_>, old: &Holder, equal: &Ranges) -> anyhow::Result<Arc<Holder>> {
         let Template { contents, ranges, .. } = &self.template;
         ensure!(
-            ranges::subtract(ranges, &family::inheritable(departing.image)).is_empty(),
+            ranges::subtract(&self.inheritable(), &family::inheritable(departing.image)).is_empty(),
             "its mappings have changed"
         );
         let process = fork_orphan(departing.job, departing.leader).await?;
         let missing = ranges::subtract(ranges, &family::same_pages(departing.leader, &process.0, equal)?);
+        let missing = ranges::union(&missing, &self.copied);
         let (from, memory) = (memory_of(&old.process.0)?, memory_of(&process.0)?);
-        isolate(&process.0, departing.image, ranges).await?;
+        isolate(&process.0, departing.image, &self.inheritable(), &self.copied).await?;
         let memory = spawn_blocking(move || family::copy_pages(&from, &memory, &missing).map(|()| memory)).await??;
         Ok(Holder::new(departing, process, Blob::whole(*contents, Place::pages(memory, ranges))))
     }
@@ -159,7 +207,7 @@ async fn reap(job: &Job, parent: &Tracee, intermediate: i32) -> io::Result<()> {
     Ok(())
 }
 
-async fn isolate(snapshot: &Tracee, image: &Image, ranges: &Ranges) -> io::Result<()> {
+async fn isolate(snapshot: &Tracee, image: &Image, ranges: &Ranges, copied: &Ranges) -> io::Result<()> {
     let mut script = Script::default();
     let (name, root, program) = (script.text("roam-snapshot"), script.text("/"), script.text("/bin/true"));
     script.call(libc::SYS_close_range, &[0, u32::MAX.into(), 0]);
@@ -168,6 +216,10 @@ async fn isolate(snapshot: &Tracee, image: &Image, ranges: &Ranges) -> io::Resul
     script.attempt(libc::SYS_chdir, &[root]);
     let is_needed = |range: &std::ops::Range<u64>| !ranges::intersect(std::slice::from_ref(range), ranges).is_empty();
     memory::unmap_all_but(&mut script, image.mappings.iter().map(|mapping| mapping.range.clone()).filter(is_needed));
+    for range in copied.iter().cloned() {
+        let protection = libc::PROT_READ | libc::PROT_WRITE;
+        memory::map(&mut script, &Mapping { range, protection, backing: Backing::Anonymous, traits: Vec::new() }, -1);
+    }
     // It outlives the family by a moment, in which the program's file would refuse to be overwritten. Naming another
     // takes a capability, which a user namespace gives.
     script.attempt(libc::SYS_open, &[program, libc::O_RDONLY as u64]);

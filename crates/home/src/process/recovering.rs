@@ -385,6 +385,7 @@ impl Process {
             resident_bytes: report.resident_bytes,
             source: self.job.home().clone(),
             pages: None,
+            changes: Vec::new(),
             replay: Some(ReplayPlan {
                 cpu_ns: attempt.logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
                 is_optional: may_rewind && attempt.rewinding == Rewinding::NotNeeded,

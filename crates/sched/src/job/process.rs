@@ -313,7 +313,9 @@ impl Process {
     pub fn image_bytes(&self) -> u64 {
         let bytes = self.meter.own_bytes();
         // Much of what a start leaves is libraries, which hosts have, and tables of pointers, which compress well.
-        (if self.start == Start::Fresh { bytes / 6 } else { bytes }).max(128 << 10)
+        // A young fork has copied whole pages for small changes, and only those travel.
+        let is_young_fork = self.kind.is_forked() && self.is_home() && bytes <= 2 * SMALL_IMAGE_BYTES;
+        (if self.start == Start::Fresh || is_young_fork { bytes / 6 } else { bytes }).max(128 << 10)
     }
 
     pub fn is_small(&self) -> bool {

@@ -206,6 +206,7 @@ impl Process {
             let (limits, source) =
                 (deputy::limits(&self.any_thread()?, self.program.wants_tiles)?, self.job.node_of(&self.record));
             let (transit, is_only_image) = (self.transit(), !is_round && image.revision.is_none());
+            let changes = if is_only_image { transit.take_changes(FEW_BYTES).await? } else { Vec::new() };
             let pages = match transit.pages.take_if(|pages| is_only_image && ranges::bytes(&pages.ranges) <= FEW_BYTES)
             {
                 Some(few) => Some(few.pack().await?.into()),
@@ -215,8 +216,17 @@ impl Process {
             transit.enclosed_at = pages.is_some().then(Instant::now);
             let (image, reservation, resident_bytes) =
                 (Image::clone(&image), transit.reservation, transit.resident_bytes);
-            let plan =
-                Plan { image, is_precopy: is_round, limits, reservation, resident_bytes, source, pages, replay: None };
+            let plan = Plan {
+                image,
+                is_precopy: is_round,
+                limits,
+                reservation,
+                resident_bytes,
+                source,
+                pages,
+                changes,
+                replay: None,
+            };
             next.order(Order::Build(Box::new(plan)));
         } else {
             ensure!(

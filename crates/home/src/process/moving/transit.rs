@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roam_image::precopy::Precopy;
+use roam_net::changes;
 use roam_net::pages::{Memory, PageTransport};
 use roam_os::tracee::Wakeup;
 use roam_protocol::image::{Image, Limits};
-use roam_protocol::link::Transfer;
+use roam_protocol::link::{Change, Transfer};
 use roam_protocol::listing::MoveRow;
 use roam_protocol::rounds::Rounds;
-use roam_protocol::{Epoch, NodeId, Peer, Pid};
+use roam_protocol::{Epoch, NodeId, Peer, Pid, ranges};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -168,6 +169,18 @@ impl Transit {
             self.bytes = self.bytes.saturating_add(bytes);
             self.rounds.carried(bytes, since.elapsed());
         }
+    }
+
+    /// Those of a young fork's pages that fit into `room_bytes` only as changes from its snapshot's.
+    pub async fn take_changes(&mut self, room_bytes: u64) -> io::Result<Vec<Change>> {
+        let gains = |pages: &mut Memory| (room_bytes + 1..=changes::MOST_BYTES).contains(&ranges::bytes(&pages.ranges));
+        let Some(snapshot) = &self.snapshot else { return Ok(Vec::new()) };
+        let Some(pages) = self.pages.take_if(gains) else { return Ok(Vec::new()) };
+        let (changes, rest) = snapshot.changes(pages, room_bytes).await?;
+        let packed_bytes: usize = changes.iter().map(|change| change.packed.len()).sum();
+        tracing::debug!(packed_bytes, rest_bytes = ranges::bytes(&rest.ranges), "changes");
+        self.pages = Some(rest);
+        Ok(changes)
     }
 
     /// Sends or fetches pages in the background.

@@ -7,11 +7,11 @@ use anyhow::{Context, ensure};
 use roam_faults::point;
 use roam_image::script::Script;
 use roam_image::{family, guard_regions, memory, precopy, process, thread};
-use roam_net::pages;
+use roam_net::{changes, pages};
 use roam_os::maps;
 use roam_protocol::Epoch;
 use roam_protocol::image::{Backing, FileId, Image, Limits};
-use roam_protocol::link::{News, Plan, Step};
+use roam_protocol::link::{Change, News, Plan, Step};
 use tokio::task::JoinSet;
 
 use crate::body::calls::allocations::Allocations;
@@ -40,22 +40,19 @@ pub fn build(handle: BodyHandle, plan: Box<Plan>) {
             make_way(&session, image)?;
             let files = gather_files(&session, image);
             let Some(inheritance) = &image.inheritance else {
-                return Ok((session.sandbox.fork_body(image.pid, &handle.wakeup).await?, files, Weak::new()));
+                return Ok((session.sandbox.fork_body(image.pid, &handle.wakeup).await?, files, None));
             };
             let template = session.templates.get(&session.sandbox, &session.fetcher, &inheritance.template).await?;
-            Ok((
-                template.fork_body(&session.sandbox, image.pid, &handle.wakeup).await?,
-                files,
-                Rc::downgrade(&template),
-            ))
+            Ok((template.fork_body(&session.sandbox, image.pid, &handle.wakeup).await?, files, Some(template)))
         };
         let (leader, files, template) = match leader.await {
             Ok((caller, files, template)) => (Thread::new(caller, image.pid, image.threads[0].usage), files, template),
             Err(error) => return handle.close(failed(error)),
         };
         let Ok(mut body) = Body::new(handle, image.pid, leader, image.vdso.clone(), image.usage) else { return };
-        body.template = template;
+        body.template = template.as_ref().map_or_else(Weak::new, Rc::downgrade);
         body.handle.last_word = body.set_up(plan, files).await.err().and_then(failed);
+        drop(template);
         body.live().await;
     });
 }
@@ -146,6 +143,7 @@ impl Body {
         }
         let (epoch, session, pid) = (self.handle.epoch, self.session.clone(), self.pid);
         let (ports, room) = (&session.runner.ports, memory::room_for_pages(&leader, image)?);
+        let (changed_bytes, room) = self.apply_changes(plan.changes, room).await?;
         if let Some(replay) = &plan.replay {
             let room = match &replay.pages {
                 Some(pages) => session.images.restore(pages, room).await.context("restoring its image")?,
@@ -154,7 +152,7 @@ impl Body {
             self.log = Log::Replayed(Box::new(Replay::new(room, leader, replay, image.usage.cpu_ns)));
             return Ok(());
         } else if let Some(wire) = &plan.pages {
-            let bytes = pages::receive(&mut &wire[..], &room).await?;
+            let bytes = changed_bytes + pages::receive(&mut &wire[..], &room).await?;
             self.handle.tell(News::Step(epoch, Step::Built));
             point("filled", pid).await;
             self.handle.tell(News::Step(epoch, Step::Ready { bytes }));
@@ -165,10 +163,19 @@ impl Body {
         tokio::task::spawn_local(async move {
             if let Ok(bytes) = filled.await {
                 point("filled", pid).await;
-                session.tell(epoch, News::Step(epoch, Step::Ready { bytes }));
+                session.tell(epoch, News::Step(epoch, Step::Ready { bytes: changed_bytes + bytes }));
             }
         });
         Ok(())
+    }
+
+    async fn apply_changes(&self, changes: Vec<Change>, room: pages::Memory) -> anyhow::Result<(u64, pages::Memory)> {
+        if changes.is_empty() {
+            return Ok((0, room));
+        }
+        let template = self.template.upgrade().context("its family's memory is gone")?;
+        let common = pages::Memory::new(template.tracee().task()?.memory()?, template.description.ranges.clone());
+        tokio::task::spawn_blocking(move || Ok((changes::apply(&changes, &common, &room)?, room))).await?
     }
 
     /// Adds all that is not plain memory, and runs `script`.
