@@ -207,6 +207,7 @@ impl Body {
             (new.awaits_timer_signal, new.failed_frame) = (captured.awaits_timer_signal, captured.failed_frame);
             runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
         }
+        self.suspect_waiters(image);
         self.apply_limits()?;
         self.deferring.expect_room();
         self.session.clock.not_before(&image.last_readings);
@@ -222,6 +223,7 @@ impl Body {
                 arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;
             }
             self.tids().into_iter().try_for_each(|tid| self.resume_sleep(tid))?;
+            self.confirm_waiters()?;
             self.accessed_at_ns = self.meter(|meter| meter.cpu_ns());
         }
         self.stay();

@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Context;
-use roam_abi::cpu::{RED_ZONE, Registers};
+use roam_abi::cpu::{PAGE, RED_ZONE, Registers};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::access::{Access, semaphore};
+use roam_protocol::image::{Backing, Image, Mapping, ThreadImage};
 use roam_protocol::link::Request;
 
 use crate::body::Body;
@@ -21,18 +22,20 @@ use crate::body::library::Library;
 use crate::instruction::{Decoded, Effect};
 
 const WORD: u64 = 8;
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
 /// `sem_post` loads the semaphore's scope and its word, and then exchanges that.
 const MOST_ACCESSES: usize = 3;
 /// More than the stack frames between a wait and its futex call, which the return from that may overwrite.
 const WAITING_FRAMES_BYTES: usize = 512;
 const MOST_LIBRARIES: usize = 8;
-const FUNCTIONS: [(&str, Function); 6] = [
+const FUNCTIONS: [(&str, Function); 7] = [
     ("sem_trywait", Function::Take),
     ("sem_wait", Function::Take),
     ("sem_timedwait", Function::Take),
     ("sem_clockwait", Function::Take),
     ("sem_post", Function::Post),
     ("sem_getvalue", Function::Look),
+    ("syscall", Function::AnyCall),
 ];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,6 +43,7 @@ enum Function {
     Take,
     Post,
     Look,
+    AnyCall,
 }
 
 type Functions = Vec<(Range<u64>, Function)>;
@@ -118,7 +122,7 @@ impl Body {
         let is_waiter = waiter.is_some();
         let function = if is_waiter { Some(Function::Take) } else { self.function_at(tid, registers.rip) };
         let (function, address) = match (function, range.end - range.start) {
-            (Some(function), WORD) => (function, range.start),
+            (Some(function), WORD) if function != Function::AnyCall => (function, range.start),
             (Some(Function::Post), 4) => (Function::Post, range.start.wrapping_sub(semaphore::SCOPE)),
             _ => return Ok(false),
         };
@@ -138,7 +142,7 @@ impl Body {
                 Kind::Take(load.clone(), waiter),
             ),
             Function::Post => ([0, 1], Access::Post(address), Kind::Post),
-            Function::Look => return Ok(false),
+            Function::Look | Function::AnyCall => return Ok(false),
         };
         let ask = |body: &mut Self| {
             body.ask(tid, Request::Access(access, None), Then::Semaphore(Box::new(Operation { address, kind })))
@@ -156,6 +160,39 @@ impl Body {
         };
         self.semaphores.shortcuts.insert(tid, shortcut);
         Ok(true)
+    }
+
+    /// A thread that arrives in its sleep was counted as a waiter unseen. Besides a semaphore's waiter, only a condition variable's
+    /// sleeps like this in glibc, and that word lies inside its object. A named semaphore's is the first of a page of its own.
+    pub(in crate::body) fn suspect_waiters(&mut self, image: &Image) {
+        // A replay from a later image would know more than the body that it repeats.
+        for ThreadImage { tid, registers, .. } in if self.session.is_logged { &[][..] } else { &image.threads } {
+            let [address, operation, value, ..] = registers.args();
+            let is_its_page = |it: &Mapping| {
+                it.range == (address..address.wrapping_add(PAGE)) && matches!(it.backing, Backing::Shared(_))
+            };
+            if (registers.rax as i64, operation as i32 & !libc::FUTEX_CLOCK_REALTIME, value as u32)
+                == (libc::SYS_futex, libc::FUTEX_WAIT_BITSET, 0)
+                && image.mappings.iter().any(is_its_page)
+            {
+                self.semaphores.note_waiter(*tid, address, false);
+            }
+        }
+    }
+
+    /// For a body that has its pages and is about to run. Only now can its libraries be told.
+    pub(in crate::body) fn confirm_waiters(&mut self) -> anyhow::Result<()> {
+        for (tid, waiter) in std::mem::take(&mut self.semaphores.waiters) {
+            let tracee = self.tracee(tid)?;
+            let rip = tracee.registers()?.rip;
+            if tracee.read(rip, SYSCALL.len()).is_ok_and(|code| code == SYSCALL)
+                && self.glibc_at(tid, rip).is_some()
+                && self.function_at(tid, rip) != Some(Function::AnyCall)
+            {
+                self.semaphores.waiters.insert(tid, waiter);
+            }
+        }
+        Ok(())
     }
 
     /// Whether home is to take a semaphore after this futex call. Another thread could cancel this one when that had been done.
