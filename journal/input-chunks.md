@@ -85,5 +85,11 @@ Guests that have not grown for a second are now left to the [brake](cause-unbrak
 
 The machine was less busy in the last run, so part of that gain may be its. A third of what is left is the threads that store chunks, which a lone reader of one pass has no use for.
 
+That case once lost all 24 readers, on a busy machine, and left no output. It then passed 5 of 5, and later 12 of 12 with three labs on five cores, in 22 to 66 s. The cause is not known.
+
+## The table that seemed to cross twice
+On a later day, the twelve processes above put 425 to 846 MB on home's link in 15 runs of 15. In the one that was followed by its bytes, the table crossed once, in 2 s.
+The rest was a move of a worker that had read it at home, and the move took as long as such a worker lives. In nearly all the others too, the events show moves of running workers. So the cause is in placement.
+
 ## Cost
 A host writes what is read to its disk, and home and host each hash it. The three `big-reads` cases would have stopped testing home's budget, so their table now has a writer.
