@@ -11,6 +11,7 @@ pub mod memory;
 pub mod precopy;
 pub mod process;
 pub mod script;
+pub mod seams;
 pub mod signal_stack;
 pub mod thread;
 pub mod vectors;

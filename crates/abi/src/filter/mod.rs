@@ -209,9 +209,9 @@ pub fn is_truncation(nr: u64) -> bool {
 }
 
 /// Worn as well from a process's first departure on, since its own CPU time then has a part that home has not seen. A filter
-/// is inherited, so this is never worn merely for the sake of a process's children.
+/// is inherited, so this is never worn merely for the sake of a process's children. It also stops `mremap`, which may meet a seam that a move has left.
 pub fn own_usage() -> Vec<Instruction> {
-    compile(ALLOW, |nr| asks_own_usage(nr, TRACE, ALLOW))
+    compile(ALLOW, |nr| if nr == __NR_mremap { TRACE } else { asks_own_usage(nr, TRACE, ALLOW) })
 }
 
 fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {

@@ -131,6 +131,7 @@ fn a_process_that_has_been_away_also_stops_for_its_own_cpu_time() {
         let stops = match Sysno::new(call.nr as usize) {
             Some(getrusage) => matches!(call.args[0] as i32, 0 | 1),
             Some(clock_gettime) => matches!(call.args[0] as i32, 2 | 3),
+            Some(mremap) => true,
             _ => false,
         };
         assert_eq!(run(&program, call).verdict, if stops { TRACE } else { ALLOW }, "{call:x?}");

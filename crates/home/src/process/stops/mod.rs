@@ -18,6 +18,7 @@ mod portals;
 pub mod reaping;
 pub mod recipients;
 mod rings;
+mod seams;
 mod shields;
 mod strict_mode;
 pub mod views;

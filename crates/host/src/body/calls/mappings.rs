@@ -177,7 +177,8 @@ impl Body {
         Ok(Script::one(&self.tracee(tid)?, libc::SYS_munmap, &span(&range)).await?)
     }
 
-    pub async fn on_remap(&mut self, tid: Pid, [old, old_len, new_len, flags, new, _]: [u64; 6]) -> anyhow::Result<()> {
+    pub async fn on_remap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        let [old, old_len, new_len, flags, new, _] = args;
         let is_placed = flags & libc::MREMAP_FIXED as u64 != 0;
         if self.maps_files(pages(old, old_len.max(1)))
             || self.is_roams(old, old_len)
@@ -185,7 +186,9 @@ impl Body {
         {
             return self.refuse(tid, libc::SYS_mremap as u64, "moves a mapped file");
         }
-        if self.allocations.is_doubtful(new_len.saturating_sub(old_len)) {
+        if Box::pin(self.remap_across_seams(tid, args)).await? {
+            Ok(())
+        } else if self.allocations.is_doubtful(new_len.saturating_sub(old_len)) {
             self.allocate(tid).await
         } else {
             self.allow(tid)

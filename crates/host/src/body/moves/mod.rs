@@ -2,6 +2,7 @@
 
 mod arrival;
 mod departure;
+mod seams;
 pub mod stale;
 
 pub use self::arrival::build;
