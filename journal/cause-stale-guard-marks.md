@@ -50,3 +50,5 @@ A program that takes those steps all the time, in moves to a host and back:
 | after | 443 | 0 | 0 |
 
 The unit test in `crates/os/src/writes.rs` takes the five steps once, and fails without the cure.
+`restless` then made 10,492 moves without a loss, where five were due at the old rate. That alone proves little: with half the ballast, the old code
+had just made 13,900 moves with one failure, a deadlock on a lock of the C library's whose state fits a lost write.

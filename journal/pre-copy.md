@@ -118,6 +118,8 @@ A wrong guess was that an earlier round landed after a later one: each is acknow
 Next: today's binary without guard regions, then a bisection; a whole flush after guarding; and else compare a hash of each page that has been written during the move.
 
 ## Seams
+**Cured since: see [cause-seams.md](cause-seams.md).**
+
 The search for that found an open wrong answer, which 6ea925e gives too (`tests/cases/joined-in-precopy`). A mapping that is made during a round does not join its guarded neighbours, as natively it would.
 At the destination, neighbours that got their pages while they lay apart can never be joined. So an `mremap` across such a seam fails. Whether `restless` met one is not known: it remaps only what one call has mapped.
 
