@@ -56,3 +56,16 @@ The page is written by hand, in 20 lines. `prometheus-client` writes OpenMetrics
 `_total`, and `promtool check metrics` reads the older format. A scrape asks no keeper, so a stuck job cannot stall it; jobs' CPU
 time and calls are thus counted when they end. With all of this an idle daemon in a lab of 3 had one thread, 10 MB resident (0.7 MB
 of it its own) and used 0.37% of a core.
+
+## What 0.1.0 has stored
+New fields were given defaults by reading, and no real file of `6ea925e` had been opened. So that binary made some in a lab of five nodes, and `f1cf9f2` then took each daemon's place.
+
+| made by `6ea925e` | under the new daemon |
+|---|---|
+| four ended jobs: one failed, one with 105 moves, one with a loss, one recovered | every old field is equal, and so are `roam events --lost` and the four timelines, byte for byte |
+| a job that a crash of home cut short | status 137, as before |
+| a job that ran while the daemon was replaced | it went on, and `roam wait` gave its status. Until its end its counts were those on the disk, since its keeper has another protocol |
+| identities, a revocation, a drain, settings | all held. No file changed but one charter, which caught up with the revocation |
+| a token that had not been used | a node joined with it |
+
+Nothing had to be mended. Old jobs show 0 bytes sent and received, which were not counted. `tests/stored` keeps five of the records and the settings, for `administration::stored`. It has no identity, since that would put keys in the repository.

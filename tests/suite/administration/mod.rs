@@ -8,6 +8,7 @@ mod metrics;
 mod package;
 mod policy;
 mod shutdown;
+mod stored;
 mod upgrade;
 mod usage;
 
