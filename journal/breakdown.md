@@ -4,7 +4,7 @@
 looked good while a night on separate machines scored 0.58. Asking roam for the causes would not do: its own picture of the load was one of them, and
 two versions of it have to be compared.
 
-**The choice.** Sample `/proc` and the top cgroup of each node ([docs/benchmarks.md](../docs/benchmarks.md#where-the-core-seconds-went)).
+**The choice.** Sample `/proc` and the top cgroup of each node ([docs/benchmarks.md](../bench/README.md#where-the-core-seconds-went)).
 
 | question | considered, and not built | built |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 [The first placement](placement.md) scored over 0.9 in its simulator and in labs of one-core nodes. This is why it was replaced, what was tried
 in its place, and what the new one still loses. The rules are in [docs/placement.md](../docs/placement.md), and the figures of record in
-[docs/benchmarks.md](../docs/benchmarks.md#placement-on-separate-machines).
+[docs/benchmarks.md](earlier-benchmarks.md#placement-on-separate-machines).
 
 ## Why the first one failed
 It was played on twenty separate machines with eight cores, with six researchers and six kinds of job. Its median job scored 0.25, and a fifth of

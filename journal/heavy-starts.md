@@ -34,7 +34,7 @@ programs fill 50 MB in the 20 ms after their last read.
 | The same count, and a stop at each allocation of 16 MB or more | **Chosen.** The kernel holds the process until the keeper has looked. Slower growth is caught by the usual samples. |
 
 Forty runs on six one-core nodes at 250 Mbit/s took 44 s (MPI) and 57 s (Python) by sampling, and at 400 Mbit/s 31 s and 38 s with the stop. The two links differ, so that
-shows only the direction. The [benchmarks](../docs/benchmarks.md#starts-and-calls) have the figures at full size.
+shows only the direction. The [benchmarks](earlier-benchmarks.md#starts-and-calls) have the figures at full size.
 
 ## What went wrong
 - **Reads alone mistake input for a start.** A program that reads a file of data is better off away, where a host fetches the file once. So reads count

@@ -27,7 +27,7 @@ Only the thread that seized a tracee may make requests of it, but an ordinary ca
 | the task *lends* its threads' slots to the link whenever it sleeps, and takes them back before it does anything | **chosen.** The slots have one owner at a time, so the task's code did not change |
 
 ## Each bottleneck in turn
-Lab, 8 hosts, a home of four cores, 1,000 processes whose calls take the deputy. The machine was shared, so these show only the order of things; [benchmarks.md](../docs/benchmarks.md) has figures from a quiet one.
+Lab, 8 hosts, a home of four cores, 1,000 processes whose calls take the deputy. The machine was shared, so these show only the order of things; [benchmarks.md](earlier-benchmarks.md) has figures from a quiet one.
 
 | design | calls a second | what the profile said next |
 |---|---|---|

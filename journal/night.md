@@ -3,7 +3,7 @@
 This tells of the first placement, which was [replaced](grants.md). Its code and its simulator are in b2a965d.
 
 Forty researchers share 4,800 cores. `sim/src/night.rs` deals the jobs and `score.rs` judges them, for the simulator, the lab and separate machines alike.
-The figures of record are in [docs/benchmarks.md](../docs/benchmarks.md#the-night); this is how the policy got there.
+The figures of record are in [docs/benchmarks.md](earlier-benchmarks.md#the-night); this is how the policy got there.
 
 ## Fair shares lose the last wave
 The first simulated night kept 0.99 of the cores busy, and its median job still scored 0.83. A fluid gives a job its share to the end. A real job starts its

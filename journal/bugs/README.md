@@ -1,6 +1,6 @@
 # Bugs that have been worked on
 
-Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are listed in the [README](../../README.md#known-issues).
+Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are the [known issues](../../docs/known-issues.md).
 [The outside check](../outside-check.md) and [the cost of the fixes](../cost-of-fixes.md) have files of their own.
 
 ## By cause
@@ -15,25 +15,32 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [delayed-interrupts](../cause-delayed-interrupts.md) | A delayed SIGINT was overtaken through shared memory |
 | [fatal-signals-wait-for-the-tracer](../cause-fatal-signals-wait-for-the-tracer.md) | A fatal signal waits for the tracer |
 | [guard-regions](../cause-guard-regions.md) | Guard regions kept every threaded process at home |
+| [held-vfork-orphan](../cause-held-vfork-orphan.md) | A vfork child stayed held after its parent's death |
 | [inner-flags](../cause-inner-flags.md) | An inner `roam run` dropped its flags |
 | [large-calls-copied-whole](../cause-large-calls-copied-whole.md) | A runner copied large calls in one go, and was silent meanwhile |
 | [late-timer-signals](../cause-late-timer-signals.md) | CPU timers and the time that home's kernel lacks |
 | [lease-for-writers](../cause-lease-for-writers.md) | The look for writers took a lease |
 | [limits-of-two-kernels](../cause-limits-of-two-kernels.md) | A guest's memory is under its host's kernel, and its limits under home's |
+| [news-while-catching-up](../cause-news-while-catching-up.md) | A process that was catching up acted on files newer than its signal |
+| [opens-seen-from-outside](../cause-opens-seen-from-outside.md) | A deferred open could be seen from outside the job |
 | [orphans-of-vfork](../cause-orphans-of-vfork.md) | An orphan of `vfork` has no body of its own |
 | [owner-outruns-disk](../cause-owner-outruns-disk.md) | An owner who outruns the disk: either he waits or a guest dies |
 | [planted-links](../cause-planted-links.md) | A confined job's links are followed with its user's rights |
+| [portals-given-away](../cause-portals-given-away.md) | A process left while another had its memory open |
+| [racing-threads](../cause-racing-threads.md) | Threads that race cannot be replayed, but can be rewound |
 | [readable-patches](../cause-readable-patches.md) | Patches in the C library could be read |
 | [relayed-terminal](../cause-relayed-terminal.md) | A confined job's terminal and input are not quite its user's |
 | [replay-never-begun](../cause-replay-never-begun.md) | A replay that never began counted as a loss |
 | [replays-share-cores](../cause-replays-share-cores.md) | Replays shared their cores with newborns, and with each other |
-| [rings-read-unseen](../cause-rings-read-unseen.md) | Why a ring's read of `/proc/PID/stat` is not amended |
+| [rings-read-unseen](../cause-rings-read-unseen.md) | Which of a ring's reads of `/proc/PID/stat` are amended |
 | [roams-own-children](../cause-roams-own-children.md) | Tasks that only roam has made could be noticed |
 | [signal-storm-away](../cause-signal-storm-away.md) | A guest could get on under fast signals only by coming home |
 | [silence-taken-for-death](../cause-silence-taken-for-death.md) | An outage of home's was taken for the death of every host |
 | [silent-keeper-in-ps](../cause-silent-keeper-in-ps.md) | `roam ps` dropped a job whose keeper did not answer |
+| [stale-guard-marks](../cause-stale-guard-marks.md) | A page that was marked as guarded, and writable |
 | [states-and-queues](../cause-states-and-queues.md) | A move or a hold showed in a thread's state, and in the kernel's queues |
-| [stored-stack-flags](../cause-stored-stack-flags.md) | A `sigaltstack` of all zeros still differs after a move |
+| [stored-stack-flags](../cause-stored-stack-flags.md) | A `sigaltstack` of all zeros differed after a move |
+| [stores-by-fuse-daemons](../cause-stores-by-fuse-daemons.md) | A FUSE daemon can overwrite a cached page |
 | [time-that-home-lacks](../cause-time-that-home-lacks.md) | Two readings of CPU time that cannot be made whole |
 | [unbraked-growth](../cause-unbraked-growth.md) | Nothing but a sample stopped a process that was growing |
 | [unseen-senders](../cause-unseen-senders.md) | A tracer does not see a signal being sent |
