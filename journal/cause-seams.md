@@ -23,7 +23,7 @@ kernel refuses, the piece is moved back and the call is made as it is.
 
 ## Cost
 A runner saw every `mremap` already, and now looks up one more mapping. At home, only calls of 2 MB or more used to stop. A process that has once been captured for a
-move, and its descendants, now stop at each `mremap`. That has not been timed.
+move, and its descendants, now stop at each `mremap`. A small one then takes 23 to 25 µs instead of 2 to 3 (two runs each, busy machine).
 
 ## What is left
 - The opposite error. Neighbours that natively stay apart are joined by a move, or by this, and an `mremap` of both then works where natively it fails. Whether two mappings could

@@ -52,3 +52,11 @@ A program that takes those steps all the time, in moves to a host and back:
 The unit test in `crates/os/src/writes.rs` takes the five steps once, and fails without the cure.
 `restless` then made 10,492 moves without a loss, where five were due at the old rate. That alone proves little: with half the ballast, the old code
 had just made 13,900 moves with one failure, a deadlock on a lock of the C library's whose state fits a lost write.
+
+## Cost
+One more scan of each mapping, in the freeze in which it is registered. The longest freeze for 800 MB at rest, in two labs each on a busy machine, with other changes between the binaries too:
+
+| | first departure, small pages | ten later moves, huge pages |
+|---|---|---|
+| before | 39, 39 ms | 2.2 to 3.7 ms |
+| after | 54, 35 ms | 2.6 to 4.6 ms |
