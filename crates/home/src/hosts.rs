@@ -160,7 +160,7 @@ impl Listener {
         loop {
             match link.next().await {
                 Ok(Incoming::Message(message)) => self.on_message(message).await,
-                Ok(Incoming::Doubt) => self.fail_moves(),
+                Ok(Incoming::Doubt) => self.on_doubt(),
                 Ok(Incoming::Silent) => self.set_silent(true),
                 Ok(Incoming::Rejoined) => self.set_silent(false),
                 Err(error) => return error,
@@ -295,6 +295,13 @@ impl Listener {
             }
         }
         self.host.told_usages.notify_waiters();
+    }
+
+    fn on_doubt(&self) {
+        self.fail_moves();
+        if self.job.spec.recovery.is_none() && self.host.is_nearly_lost() && self.guests().next().is_some() {
+            self.job.losses.expect();
+        }
     }
 
     /// Those to the host, and once home waits for it, those from it too. A body that is still being built has the epoch of its move.

@@ -1,14 +1,15 @@
 //! The lost processes whose parents have yet to reap them.
 //!
 //! A loss is known after 7 s, and has to be seen after 10. Natively a wait takes no time, but here the child's death and the parent's
-//! calls each stop for the tracing thread, which on an overloaded home gets little of a core. So meanwhile that thread comes before
-//! those of its user's other jobs, and `--shuffle` begins no move.
+//! calls each wait for the keeper, which on an overloaded home gets little of a core. So meanwhile it comes before the keepers of its
+//! user's other jobs, and `--shuffle` begins no move. That starts shortly before the loss, so that the keeper has no backlog by then.
 
 use std::time::Duration;
 
 use roam_os::locked::Locked;
 use roam_os::procfs::Stat;
 use roam_protocol::Pid;
+use roam_protocol::lease::RENEWAL_NS;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -16,21 +17,27 @@ use crate::priority::Urgent;
 
 /// A parent that has not reaped its child by then is doing something else.
 const LONGEST: Duration = Duration::from_secs(4);
+const WARNING: Duration = Duration::from_nanos(3 * RENEWAL_NS);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Losses {
     /// Each with when it was lost.
     unseen: Locked<Vec<(Pid, Instant)>>,
-    /// The tracing threads that have had one.
-    urgent: Locked<Vec<Urgent>>,
+    /// When a host with guests was last found to be nearly lost.
+    warned: Locked<Option<Instant>>,
     noted: Notify,
 }
 
 impl Losses {
     pub fn note(&self, pid: Pid) {
-        self.urgent.borrow_mut().extend(Urgent::begin());
         self.unseen.borrow_mut().push((pid, Instant::now()));
+        self.noted.notify_one();
+    }
+
+    /// To be repeated at each look at the lease, for as long as it holds.
+    pub fn expect(&self) {
+        self.warned.set(Some(Instant::now()));
         self.noted.notify_one();
     }
 
@@ -38,10 +45,16 @@ impl Losses {
         !self.unseen.borrow().is_empty()
     }
 
-    /// Returns when there have been some, and are none any more.
+    /// Whether any are unseen, or about to happen.
+    pub fn are_pressing(&self) -> bool {
+        self.are_unseen() || self.warned.get().is_some_and(|warned| warned.elapsed() < WARNING)
+    }
+
+    /// Returns when some have been pressing, and none are any more.
     pub async fn all_seen(&self) {
         self.noted.notified().await;
-        while self.are_unseen() {
+        let _urgent = Urgent::begin();
+        while self.are_pressing() {
             sleep(LOOK_PERIOD).await;
             // One is enough to go on, and there may be thousands.
             let is_unseen = |(pid, lost): &(Pid, Instant)| lost.elapsed() < LONGEST && Stat::of_thread(pid.0).is_ok();
@@ -49,6 +62,5 @@ impl Losses {
             let kept = unseen.iter().rposition(is_unseen).map_or(0, |last| last + 1);
             unseen.truncate(kept);
         }
-        self.urgent.take();
     }
 }

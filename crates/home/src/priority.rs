@@ -5,10 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use roam_os::cgroup::Cgroup;
 use roam_os::credentials::{as_node, set_niceness, set_niceness_of};
+use rustix::process::getpriority_process;
 use rustix::thread::{Pid, gettid};
 
 /// The tracing thread and the link threads have a niceness of 0.
 const HURRIED: i32 = -10;
+const URGENT: i32 = -15;
 /// A hundred such threads together weigh about as much as one of those.
 const PATIENT: i32 = 19;
 /// So much is hashed in some 10 ms, and a job cannot begin such work without a turn of its tracing thread.
@@ -31,28 +33,32 @@ pub fn hurry() {
     set_niceness(HURRIED);
 }
 
-/// While this lasts the calling thread is hurried, but not those that it starts.
+/// While this lasts, the keeper's ordinary threads come before those of other keepers. A call from a host passes through several of them,
+/// so one that came first alone would only keep the next from its core.
 pub struct Urgent {
-    thread: Pid,
     usual: i32,
 }
 
 impl Urgent {
-    /// `None` if it is hurried already.
+    /// To be called by an ordinary thread. `None` if they come first already.
     pub fn begin() -> Option<Self> {
-        let thread = gettid();
-        let usual = rustix::process::getpriority_process(Some(thread)).ok();
-        let usual =
-            usual.filter(|usual| *usual > HURRIED && roam_os::inherit::keep_priority_from_children().is_ok())?;
-        hurry();
-        Some(Self { thread, usual })
+        let usual = getpriority_process(Some(gettid())).ok().filter(|usual| *usual > HURRIED)?;
+        threads_with(usual).for_each(|thread| set_niceness_of(thread, URGENT));
+        Some(Self { usual })
     }
 }
 
 impl Drop for Urgent {
+    /// Threads that were started meanwhile have inherited it.
     fn drop(&mut self) {
-        set_niceness_of(self.thread, self.usual);
+        threads_with(URGENT).for_each(|thread| set_niceness_of(thread, self.usual));
     }
+}
+
+fn threads_with(niceness: i32) -> impl Iterator<Item = Pid> {
+    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let threads = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+    threads.filter(move |thread| getpriority_process(Some(*thread)) == Ok(niceness))
 }
 
 /// Has such a thread work through so many bytes. If that is long, it gets what is left of the user's part, since processes

@@ -11,6 +11,7 @@ use roam_net::channel::Outbox;
 use roam_os::clock::monotonic_ns;
 use roam_os::locked::Locked;
 use roam_protocol::clock::Stamp;
+use roam_protocol::lease::{STOPPED_AFTER_NS, TERM_NS};
 use roam_protocol::link::{News, Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
@@ -182,6 +183,11 @@ impl Host {
     /// Whether the last lease that it was granted may still let its bodies run.
     pub fn has_lease(&self) -> bool {
         monotonic_ns() < self.stopped_by_ns.load(Relaxed)
+    }
+
+    /// Whether the term of that lease is over. Its bodies are lost two seconds later, unless it is heard.
+    pub fn is_nearly_lost(&self) -> bool {
+        monotonic_ns() + (STOPPED_AFTER_NS - TERM_NS) >= self.stopped_by_ns.load(Relaxed)
     }
 
     /// Whether it is close to being lost, even if it has just been heard.

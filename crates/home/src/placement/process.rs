@@ -322,7 +322,7 @@ impl Placing {
     /// Nothing depends on when a process that is running is next shuffled, so that waits until the job's losses have been seen.
     pub fn is_paused(&self) -> bool {
         let is_optional = self.job.spec.options.shuffle_ms.is_some_and(|ms| ms > 0) && self.record.hold.get().is_none();
-        is_optional && self.job.losses.are_unseen()
+        is_optional && self.job.losses.are_pressing()
     }
 
     /// To be called when `due` has come and nothing binds the process to home.
