@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use roam_os::locked::Locked;
-use roam_os::procfs::Stat;
+use roam_os::procfs::{CoreTimes, Stat};
 use roam_protocol::Pid;
 use roam_protocol::lease::RENEWAL_NS;
+use rustix::thread::gettid;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +19,7 @@ use crate::priority::Urgent;
 /// A parent that has not reaped its child by then is doing something else.
 const LONGEST: Duration = Duration::from_secs(4);
 const WARNING: Duration = Duration::from_nanos(3 * RENEWAL_NS);
+const KEPT_WAITING_NS: u64 = 500_000_000;
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub struct Losses {
     unseen: Locked<Vec<(Pid, Instant)>>,
     /// When a host with guests was last found to be nearly lost.
     warned: Locked<Option<Instant>>,
+    /// The keeper has been short of a core since losses began to be pressing.
+    is_starved: Locked<bool>,
     noted: Notify,
 }
 
@@ -50,17 +54,26 @@ impl Losses {
         self.are_unseen() || self.warned.get().is_some_and(|warned| warned.elapsed() < WARNING)
     }
 
+    /// Whether the processes that have no part in a loss should leave the keeper to those that have.
+    pub fn need_the_keeper(&self) -> bool {
+        self.is_starved.get() && self.are_unseen()
+    }
+
     /// Returns when some have been pressing, and none are any more.
     pub async fn all_seen(&self) {
         self.noted.notified().await;
         let _urgent = Urgent::begin();
+        let queued_ns = || CoreTimes::of(gettid().as_raw_pid()).map_or(0, |times| times.queued_ns);
+        let starved_at_ns = queued_ns() + KEPT_WAITING_NS;
         while self.are_pressing() {
             sleep(LOOK_PERIOD).await;
+            self.is_starved.set(queued_ns() >= starved_at_ns);
             // One is enough to go on, and there may be thousands.
             let is_unseen = |(pid, lost): &(Pid, Instant)| lost.elapsed() < LONGEST && Stat::of_thread(pid.0).is_ok();
             let mut unseen = self.unseen.borrow_mut();
             let kept = unseen.iter().rposition(is_unseen).map_or(0, |last| last + 1);
             unseen.truncate(kept);
         }
+        self.is_starved.set(false);
     }
 }

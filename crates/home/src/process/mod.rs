@@ -143,6 +143,7 @@ impl Process {
                 self.job.reports.update_timeline(&self.record);
                 self.publish_states();
                 self.placing.await_review(self.transit.is_some()).await;
+                self.stand_aside().await;
                 if let Err(error) = self.turn().await {
                     self.fail(&error);
                 }

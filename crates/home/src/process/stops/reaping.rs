@@ -6,14 +6,16 @@
 //! A deputy keeps it from a wait until it is given any other call, and its body is looked after by its runner.
 
 use std::io;
+use std::time::Duration;
 
 use roam_os::procfs::CoreTimes;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::link::{Call, Order, Request};
+use roam_protocol::link::{Call, News, Order, Request};
 
 use super::accounting::is_wait;
 use crate::process::Process;
+use crate::record::Mail;
 
 /// A parent that has waited for a core for less than this is left alone.
 const KEPT_WAITING_NS: u64 = 200_000_000;
@@ -21,6 +23,9 @@ const KEPT_WAITING_NS: u64 = 200_000_000;
 const STEPS: i32 = 10;
 /// A deputy is woken once more for each wait.
 const DEPUTY_STEPS: i32 = 20;
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+/// The parent may itself be waiting for the process.
+const LOOKS_ASIDE: u32 = 5;
 const LEAST_NICENESS: i32 = -20;
 
 #[derive(Default)]
@@ -54,6 +59,21 @@ impl Process {
         if self.reaping.queued_ns.take_if(|_| !self.job.losses.are_unseen()).is_some() {
             self.take_niceness_back();
             self.order(Order::Reaping(false));
+        }
+    }
+
+    /// A parent's every stop waits behind a turn of each other process. On a starved keeper those take fewer turns for its sake.
+    pub async fn stand_aside(&self) {
+        let has_part = || {
+            let is_lost = self.record.is_lost()
+                || self.record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::News(_, News::Died(_))));
+            is_lost || self.reaping.is_under_way() || self.record.facts.borrow().has_lost_child
+        };
+        for _ in 0..LOOKS_ASIDE {
+            if !self.job.losses.need_the_keeper() || has_part() {
+                break;
+            }
+            tokio::time::sleep(LOOK_PERIOD).await;
         }
     }
 
