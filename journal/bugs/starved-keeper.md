@@ -1,5 +1,7 @@
 # A parent sees its lost children late if its keeper gets little CPU time
 
+[A later cause](../cause-turns-before-a-parent.md) has been mended since.
+
 **Mended in part.** Four causes have been found: keepers that hash files, and on a machine that is short of CPU time as a whole, a starved keeper, a starved parent at home, and one away.
 
 ## How it shows
