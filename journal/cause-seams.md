@@ -26,6 +26,7 @@ A runner saw every `mremap` already, and now looks up one more mapping. At home,
 move, and its descendants, now stop at each `mremap`. A small one then takes 23 to 25 µs instead of 2 to 3 (two runs each, busy machine).
 
 ## What is left
-- The opposite error. Neighbours that natively stay apart are joined by a move, or by this, and an `mremap` of both then works where natively it fails. Whether two mappings could
-  be joined depends on the kernel's `anon_vma`, which no interface shows, so an image cannot carry it.
+- **The opposite error is open.** Neighbours that natively stay apart are joined by a move, or by this, and an `mremap` of both then works where natively it fails. Whether two mappings could
+  be joined depends on the kernel's `anon_vma`, which no interface shows while they do not touch. Those that already touch and are apart do show, as two lines of `maps`,
+  so an image could carry that seam. It is not rebuilt, and this cure would have to tell it from the seams of moves.
 - The call still fails if a thread at home cannot be stopped, if the process's limits leave no room for one step, or if the caller's own `rseq` area lies above the seam.
