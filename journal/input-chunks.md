@@ -91,5 +91,10 @@ That case once lost all 24 readers, on a busy machine, and left no output. It th
 On a later day, the twelve processes above put 425 to 846 MB on home's link in 15 runs of 15. In the one that was followed by its bytes, the table crossed once, in 2 s.
 The rest was a move of a worker that had read it at home, and the move took as long as such a worker lives. In nearly all the others too, the events show moves of running workers. So the cause is in placement.
 
+## Long reads under `--recover`
+On separate machines, `table` with 200 MB took 230 s under `--recover` and with owners, and 51 to 85 s without either. Some 50 guests slept, and about one in 4 s got on. By reading, the cause is in `await_chunks`:
+a logged read is answered from the blocks in the runner's memory, so one that is too long for those goes home, once for each process. The cure would be to log a digest of the chunks as they are copied,
+and to let a replay read from chunks too. That is not built.
+
 ## Cost
 A host writes what is read to its disk, and home and host each hash it. The three `big-reads` cases would have stopped testing home's budget, so their table now has a writer.
