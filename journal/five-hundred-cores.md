@@ -72,3 +72,7 @@ Both queues now move: 500 scripts had left after 7 s, and all of the pool's work
 - The pool's workers leave some 30 a second, and then queue for their tasks. With three tasks each, the slowest hosts make a fifth of the loss.
 - **Imports did not gain.** Its guests sleep while their hosts are cold, so hosts are filled unevenly, as by the ticker, and the tail took 29% of all core-seconds. Some 60 guests still slept after 50 s; why is not known.
   The next step is to count a newborn as a whole core until it has computed, and to fill hosts by their speed.
+
+## The fourth question
+Hosts are now filled evenly and by speed, a host leaves a slow relay, and a pool's worker costs home's link 55 kB instead of 4 MB. The simulator says that this mends the three runs above, but it has no tunnels and no stolen time.
+**Do imports, the pool and the ticker now fill 504 cores within 20 s, and what do they and the table score with processes of two minutes?**
