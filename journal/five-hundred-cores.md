@@ -76,3 +76,20 @@ Both queues now move: 500 scripts had left after 7 s, and all of the pool's work
 ## The fourth question
 Hosts are now filled evenly and by speed, a host leaves a slow relay, and a pool's worker costs home's link 55 kB instead of 4 MB. The simulator says that this mends the three runs above, but it has no tunnels and no stolen time.
 **Do imports, the pool and the ticker now fill 504 cores within 20 s, and what do they and the table score with processes of two minutes?**
+
+At `51cef44`, on 63 other machines with a round trip of 1.2 to 2.4 ms, seed 42, one wave and one run each. The table was not run, for lack of machine time.
+
+| job | turnaround, s | efficiency | 90% of the cores after, s | cores at work then | moves a worker | home: ms, trips, MB out for each |
+|---|---|---|---|---|---|---|
+| pool, 504 workers, 1,512 × 48 s × 100 MB | 213 | 0.669 | 27 | 488 | 1.09 | 117, 43, 2.4 |
+| imports, 504 × 150 s × 100 MB | **cut off at 300**, with 8 processes left | none; under 0.50 | 26.5 | 491 | 1.11 | 146, 120, 0.9 |
+| ticker, 504 × 120 s × 100 MB | **cut off at 300**, with 370 left | none; under 0.40 | never | 195 | 1.23 | 789, 7,506, 9.5 |
+
+**None meets either target, so 2,000 cores were not tried.** Every process that ended had its native result, and none was lost.
+
+- **Imports** filled the cores in 26.5 s instead of 40, and evenly. 496 processes had ended after 217 s, which would have scored 0.69. The other eight were all on one host, and stayed there beside 496 idle cores.
+  By the cut each had used 229 s of CPU time, where that machine had needed 148 natively. Its hypervisor took over a core meanwhile, so it had most likely become slow. **That they would have ended was not shown.**
+  A likely reason why none moved: a host's speed is learnt from the workers that end there, and none had.
+- **The pool** lost 21% to its tail, since tasks of one length take 1.8 times as long on the slowest machine as on the fastest. Its start was no quicker than before, although home sent less: nothing worked for 9 s, and then 25 cores joined each second.
+- **The ticker was far slower than in the earlier runs, and two causes cannot be told apart.** The hypervisor took five of home's eight cores, and home served only 13,000 calls a second of the 50,000 that were wanted.
+  And the even filling failed: 16 hosts never had a guest, while most others had 8 to 16. The simulator had left none empty.
