@@ -49,13 +49,11 @@ A case is one program. Narrower forms of some bugs remain, and [known-issues.md]
 | case | what goes wrong | verdict |
 |---|---|---|
 | `polled-ring-time` | a wrong CPU time | [proved](cause-rings-read-unseen.md#second-reading), short of refusing such rings or mounting over `/proc` |
-| `joined-in-precopy` | an `mremap` fails | **[open](pre-copy.md#seams)** |
 | `hung-first-process` | a late end | [proved](cause-fatal-signals-wait-for-the-tracer.md#second-reading) |
 | `hung-server-return` | a wait | **open**: [its argument was refuted](bugs/hung-server-return.md#second-reading) |
 | `joblib-exit-hangs` | a hang | **[open](bugs/joblib-exit-hangs.md)** |
 | `replay-lock-order` | a failed recovery | **[open](bugs/replay-lock-order.md)** |
 | `queued-in-crowd` | late handlers | **[open](bugs/queued-in-crowd.md)** |
-| `slow-reaper` | a loss seen late | **[open](bugs/slow-reaper.md)** |
 | `recalled-large-writer` | a loss seen late | **[open](bugs/recalled-writer.md)** |
 | `slow-neighbours-no-room` | late calls | **[open](bugs/two-slow-neighbours.md)** |
 | `family-on-disk` | slow turns | **[open](bugs/family-on-disk.md)** |
@@ -64,7 +62,10 @@ A case is one program. Narrower forms of some bugs remain, and [known-issues.md]
 ## Wrong answers that were found since, and have no marked case
 | wrong answer | verdict |
 |---|---|
-| a write is lost during a pre-copy | [cured](pre-copy.md) |
+| a write is lost during a pre-copy | [cured](cause-stale-guard-marks.md) |
+| an `mremap` fails after a move | `joined-in-precopy` and `joined-after-move` pass. **[Open](cause-seams.md#what-is-left)**: one can succeed that natively fails |
+| `/proc/PID/fd` lacks a guest's newest file; a lowered limit on descriptors loses it | **[open](cause-opens-seen-from-outside.md#what-remains-and-why)**: a trip for each open would be exact |
+| a FUSE daemon's stores go unseen | cured for reads and shared mappings. **[Open](cause-stores-by-fuse-daemons.md#what-remains)** for private ones |
 | a vfork child's flags for its signal stack | `vfork-stack-flags` passes |
 | a peek that waits for all is short | `whole-peek` passes |
 | a ring or `/proc/self/mem` that was given away | cured for a socket, an orphan and a near descendant. **[Open](cause-portals-given-away.md#what-is-left)** for an orphan or a large family if the process has closed its own, as at 6ea925e |
@@ -76,3 +77,14 @@ A case is one program. Narrower forms of some bugs remain, and [known-issues.md]
 | a pidfd is readable before the wait succeeds | [proved](cause-zombies-through-the-tracer.md#why-the-early-pidfd-stays) for a parent outside the job; **open** for one inside. It has never been seen |
 
 Every other entry under [Exactness](../docs/known-issues.md#exactness) has no checked proof, and counts as open.
+
+## What was run
+| check | at | result |
+|---|---|---|
+| the 33 cases above, in `make test` | 51cef441 | all pass, and none was left out for want of a feature |
+| `changed-on-server`, `home-outage-kills-recoverable`, `three-outages-kill`, `replays-stuck-at-home`, `nested-recover`, `guarded-stack`, `busy-shown-asleep`, `ignored-timer-overruns`, `waiter-uncounted` and `exclusive-wakes-two`, as first reported against 6ea925e | fd9ab287 | all ten pass, in one run |
+| [a numpy pool under Debian's glibc 2.43](cause-guard-regions.md#result), on four lab nodes | fd9ab287 | native results, with 67, 73 and 63% of the CPU time away, in 4.3 to 4.5 s. Home alone took 9.6 s |
+
+## The keeper did not get smaller
+The aim was that removing causes would leave less code. `crates/home` had 21,631 lines at 6ea925e, and has about 30,700. Most of that is new work: the file cache alone grew by some 2,400 lines.
+But `process/stops` and `trace`, where repairs were deleted, also grew by over 1,500 together. A search for unused names found none, and one for code that is written twice found five lines.
