@@ -24,4 +24,4 @@ A job's last process stayed on a host that was three times as slow as its idle h
 A guest comes to an idle core at home if that is 1.5 times as fast. In the lab, with a third of a core as the slow host, the last of three workers ends 12 s after the others' 18 s, which is the least possible.
 
 The chain measures little more than the clock. A loop that fills the core would tell generations of CPUs apart, but should halve beside a busy sibling thread, and so move processes between equal machines. It was not tried.
-A process does not go from a slow host to a fast one, since gossip does not carry speeds.
+Both have since changed: see [even filling](even-filling.md), which also moves processes from slow hosts to fast ones.

@@ -1,5 +1,7 @@
 # A core that was granted to callers stayed nearly idle
 
+**Later:** [such a core could stay granted twice](../cause-core-granted-twice.md).
+
 ## How it showed
 One job's guests waited for their home and used a tenth of a host's core. Another job's processes were held meanwhile.
 
