@@ -210,6 +210,10 @@ impl Meter {
         self.last.runnable > 0
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.last.is_loading
+    }
+
     pub fn is_replaying(&self) -> bool {
         self.last.is_replaying
     }

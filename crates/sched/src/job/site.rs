@@ -122,7 +122,7 @@ pub(super) struct Usage {
     held: f32,
     /// The cores of those that have fallen asleep before their work, as a pool's workers do while they queue for a task.
     pub unstarted: f32,
-    /// A heavy start is getting on there. Those that have not begun their work may only be asleep behind it.
+    /// A heavy start is getting on there, or a newborn's input is coming. Those that have not begun their work may only be asleep behind it.
     pub has_starts: bool,
     /// The images that are leaving, the same with those that this decision has in mind, and those that are coming.
     pub sent: Link,
@@ -167,7 +167,7 @@ impl Usage {
             let is_starting = process.is_starting_away(kinds);
             let [load, demand] =
                 [steady.max(meter.demand() / MOST_PER_CORE), meter.demand()].map(|it| it.max(is_starting.into()));
-            self.has_starts |= is_starting;
+            self.has_starts |= is_starting || (meter.is_loading() && meter.cpu() < STARTED);
             let is_seated = !process.is_home() && meter.speed_despite_calls() >= SEATED;
             self.load += load;
             self.seats += if is_seated { load.max(demand.round()) } else { load };
