@@ -14,6 +14,9 @@ use super::site::{Site, Usage};
 use super::table::Table;
 use super::{LONGEST_MOVE, Reason};
 
+/// A move is stuck after this long, and so many times its expected time.
+const STUCK: (Duration, u32) = (Duration::from_secs(2), 4);
+
 #[derive(Default)]
 pub(super) struct Tally {
     changed: BTreeSet<Destination>,
@@ -78,7 +81,7 @@ impl Tally {
             let Some(process) = table.processes.get(birth) else { return false };
             if process.place == *place {
                 usage.count(process, kinds, lengths);
-                if process.is_moving() {
+                if process.is_moving() && !is_stuck(now, process, table) {
                     usage.sent.add(process);
                 }
             }
@@ -100,6 +103,13 @@ impl Tally {
             self.open.insert(place.clone());
         }
     }
+}
+
+/// A large newborn whose move takes far longer than its bytes should is waiting for a cold or slow host, and leaves its link to others.
+fn is_stuck(now: Duration, process: &Process, table: &Table) -> bool {
+    let State::Moving { since, held_for: Some(Reason::Newborn), .. } = process.state else { return false };
+    !process.is_small()
+        && now.saturating_sub(since + STUCK.0) > table.move_speed.time_for(process).saturating_mul(STUCK.1)
 }
 
 /// Where it is, and where it is going.
