@@ -53,3 +53,19 @@ The simulator got slow launchers, cold hosts, one starved runner in 15, several 
 ## What is left
 - The probe does not see memory's speed, or time that a hypervisor steals. Among the 63 machines, native times of farm and ticker correlate by 0.73, but those of farm and table by 0.23. So no probe would have found all of table's slow hosts.
 - A pool's workers never end, so it has no tail.
+
+## Two later findings
+- **Readers of a table looked idle** while their chunks came, so a one-core host got two, and one then moved with its 200 MB. A host on which a newborn's input is coming now counts as one that is making starts.
+- **Processes with two threads hopped between one-core hosts**, up to 13 times each, in a night on 500 machines. An idle core counted as a gain although they had left one behind.
+  One that has a whole host now stays unless a wider one is in sight: 4 moves at most in place of 28 in the simulator. The rule of 20 s can still move it.
+
+## A night in the lab
+Seed 4101, one run each on a quiet machine, with the results right.
+
+| commit | median | slowest | goodput | moves a worker | work, of all core seconds |
+|---|---|---|---|---|---|
+| `6ea925e` | 0.763 | 0.604 | 0.892 | 1.35 | 85.6% |
+| `2366a932` | 0.844 | 0.632 | 0.954 | 1.85 | 85.5% |
+
+**That overstates the gain, and no target is met.** In the later run every job took 6 to 9% less CPU time for the same work, so 0.79 and 0.89 are fairer. The largest losses are the night's last wave, with 5.6%, and roam's own CPU time, with 5.2%.
+The slowest job is the appender. Moves had risen to 1.62 with [loans](lending.md), in another night; whether the rules above add to that is not known.

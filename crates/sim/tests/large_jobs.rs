@@ -58,3 +58,12 @@ fn the_last_processes_leave_slow_hosts_for_the_fast_ones_that_have_finished() {
     let seconds = world.finish(200.0).unwrap();
     assert!(seconds < 95.0 && world.counts.moves <= 28 + 8, "{seconds} s, {}", world.counts);
 }
+
+#[test]
+fn a_process_with_more_threads_than_any_host_has_cores_does_not_hop_between_them() {
+    let mut world = world(8, 1);
+    world.start(0, "ada", Workload { threads: 2, ..Workload::endless(4) });
+    world.run_for(18.0);
+    assert!(world.counts.moves <= 4, "{}", world.counts);
+    assert!(world.measure_cores(1.0)[0] > 3.9);
+}

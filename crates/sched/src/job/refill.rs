@@ -117,6 +117,9 @@ impl Refill<'_> {
             if waiting.reason == Reason::Newborn && process.held_for().is_none() {
                 continue;
             }
+            if waiting.reason == Reason::Load && self.has_widest_host(process) {
+                continue;
+            }
             let mover = (waiting.reason == Reason::Load).then(|| self.mover(process));
             if limit.as_mut().is_some_and(|limit| !limit.admit(process, process.threads(&self.table.kinds))) {
                 self.break_stall(waiting, phase);
@@ -213,6 +216,16 @@ impl Refill<'_> {
             line.pop_front();
         }
         false
+    }
+
+    /// Whether it has a whole host to itself, and none with more idle cores is in sight. Its threads would only share again.
+    fn has_widest_host(&self, process: &Process) -> bool {
+        let site = &self.sites[&process.place];
+        !process.is_home()
+            && site.usage.load < process.meter.load + 0.5
+            && site.real_cores() >= self.outlook.host_cores.max(1) as f32
+            && self.outlook.vacancies.iter().all(|vacancy| vacancy.spare_cores <= site.cores())
+            && self.sites.values().all(|other| other.idle_cores() <= site.cores())
     }
 
     fn mover(&self, process: &Process) -> Mover {
