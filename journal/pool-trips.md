@@ -84,3 +84,4 @@ A call under the lock wakes the deputy, a doorbell's thread and the link thread 
 On the quiet machine a `Pool` did 183 to 192 tasks a second without that, and 181 to 187 with it, in four measurements each. A trace of switches shows about ten threads waking in each trip, for 20 to 130 µs each, two or more of them the lab's wire. None stands out.
 
 With three workers on one core and no delay, a task takes 8 or 9 trips on average, since it waits for about one of its two locks.
+That count is 7, and 2 for each wait. How often a worker waits depends on how the cores are shared, so a bar of 9 for three workers is met only in some runs. `tests/cases/pool-trips` counts the two parts apart, and exactly.
