@@ -17,3 +17,9 @@ more than the remaining 4 s of work loses it. The daemon passes the budget on to
 ## Cost
 Speed: a user whose guests keep blocking their runners, for over a second at a time, has all his guests on that host parked for twenty times as long as the lifts took: 80 s at most.
 Their handlers wait meanwhile, but they can be moved or killed. `FromRunner` and `Terms` have changed; both stay on one node.
+
+## Lifts that trickled on
+The case once failed on a busy machine, with lifts for 65, 36, 26 and 26% of its four spells. By reading, that was the parking of its 80 threads, which queue for one lock. Each had to be overdue for 200 ms by itself, and then got a short lift,
+so the ration for slow steps was spread over half a minute. Parking is now one step. The failure did not recur in five runs before that change, nor in six after it, so this cause is not proved.
+
+That ration is separate from the one for a blocked runner, so the first lifts may last 16 s in all. Up to 11.6 s were seen.

@@ -89,10 +89,15 @@ impl Body {
 
     pub(super) async fn park_each(&mut self, tids: &[Pid]) -> anyhow::Result<()> {
         tids.iter().try_for_each(|tid| self.ask_to_park(*tid))?;
-        for &tid in tids {
-            self.await_parking(tid).await?;
-        }
-        Ok(())
+        // As one step, or each thread that queues for a lock would have to become overdue by itself.
+        let runner = self.session.runner.clone();
+        let await_all = async {
+            for &tid in tids {
+                self.await_parking(tid).await?;
+            }
+            Ok(())
+        };
+        runner.watchdog.hurry(await_all).await
     }
 
     /// The lease has lapsed, the job has no memory or few lifts left here, a replay has been stopped, or a copy may be stale.
