@@ -13,6 +13,8 @@ import unittest
 LEAVES_THE_LAB = "ThreadedVSOCKSocketStreamTest"
 # Five processes meet a thousand times, and each meeting waits for whichever of them is being moved.
 LONG = "Barrier.test_thousand"
+# Their client adds a clean-up that closes its socket, which the server would run before it has waited for the client.
+CLOSE_TOO_SOON = "NetworkConnectionAttributesTest"
 
 
 def flatten(suite):
@@ -49,4 +51,7 @@ if __name__ == "__main__":
     if sys.argv[3] != "long":
         part, parts = map(int, sys.argv[3].split("/"))
         cases = cases[part::parts]
+    for case in cases:
+        if type(case).__name__ == CLOSE_TOO_SOON:
+            case.tearDown = lambda case=case, tear_down=case.tearDown: (tear_down(), case.done.wait())
     unittest.TextTestRunner(resultclass=Listing, verbosity=2).run(unittest.TestSuite(cases))
