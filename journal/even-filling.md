@@ -55,7 +55,7 @@ The simulator got slow launchers, cold hosts, one starved runner in 15, several 
 - A pool's workers never end, so it has no tail.
 
 ## Two later findings
-- **Readers of a table looked idle** while their chunks came, so a one-core host got two, and one then moved with its 200 MB. A host on which a newborn's input is coming now counts as one that is making starts.
+- **Readers of a table looked idle** while their chunks came, so a one-core host got two, and one then moved with its 200 MB. A host on which a newborn's input is coming now counts as one that is making starts. The table then crossed home's link only once in two runs of three, against none of two before. The third still had one such move.
 - **Processes with two threads hopped between one-core hosts**, up to 13 times each, in a night on 500 machines. An idle core counted as a gain although they had left one behind.
   One that has a whole host now stays unless a wider one is in sight: 4 moves at most in place of 28 in the simulator. The rule of 20 s can still move it.
 
