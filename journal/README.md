@@ -26,6 +26,7 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [Signals and losses during a move](prompt-signals.md)
 - [Sending a family's memory once](families.md)
 - [A parent that forks while it is away](forks-away.md)
+- [A pool's workers leave as changes from their template](forks-as-changes.md)
 - [What a child costs its home](huge-pages.md)
 
 ## A home that serves thousands
@@ -47,6 +48,7 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [One leased view for a job](leased-view.md)
 - [A program's start is made on its host](starts-on-hosts.md)
 - [The trail: starts at home fill the leased view](trail.md)
+- [What guests wait for on cold hosts](cold-hosts.md)
 - [Input that is read crosses home's link once](input-chunks.md)
 - [Files on servers, overlays and images](loans.md)
 - [Software on servers and overlays starts on hosts](rehearsals.md)
@@ -62,6 +64,7 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [Memory: processes that are all half grown, and guests on the disk](memory.md)
 - [Keeping cores busy between processes](gaps.md)
 - [Lending cores to the job that is nearest its end](lending.md)
+- [Filling hosts evenly, and by their speed](even-filling.md)
 - [Guests that cost home more than they save it, and hosts that are slow](futile-guests.md)
 - [Placing a job of 20,000 processes](decisions-at-scale.md)
 - [Membership and hints](membership.md)
@@ -91,6 +94,7 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 ## Measurements
 - [One home and 500 separate cores](five-hundred-cores.md)
 - [A night on 600 separate machines](night-on-machines.md)
+- [`51cef44` against the release](against-the-release.md)
 - [The night](night.md)
 - [Benchmarks that show the gaps](workloads.md)
 - [Measuring where the core-seconds go](breakdown.md)

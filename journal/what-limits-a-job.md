@@ -33,3 +33,12 @@ A guest that waits for a slow pipe would wait natively too. So up to 32 deputies
 - A profiler outside the job still reports too little without a word. The keeper cannot see it attach.
 
 The line on the terminal is armed by the periodic report, which exists anyway, and only then is the job watched.
+
+## A trial without reading its code
+At `51cef44`, three jobs were made slow on purpose in a lab of four one-core nodes with 1 ms. So the causes were known beforehand, and no package was installed. All three answers were right.
+
+| job | limit | its words |
+|---|---|---|
+| `xargs -P$(nproc)` | `too-few-processes` | advise `--cpus all` |
+| eight workers under `unshare --pid` | `pinned` | "it is in a namespace of its own for PIDs" |
+| four shell loops that append to a log | `round-trips` | advise fewer and larger calls, and `roam why PID` for the commonest |

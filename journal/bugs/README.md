@@ -10,6 +10,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 |---|---|
 | [bare-sigcont](../cause-bare-sigcont.md) | What hidden masks had left |
 | [changes-without-events](../cause-changes-without-events.md) | Mapped files changed without an event |
+| [core-granted-twice](../cause-core-granted-twice.md) | A core stayed granted twice on a wide host |
+| [covered-waits](../cause-covered-waits.md) | `roam why --job` blamed waits that cost nothing |
 | [cpu-lists-by-name](../cause-cpu-lists-by-name.md) | Under `--cpus`, lists of CPUs were known by the path that a program gave |
 | [debt-by-the-clock](../cause-debt-by-the-clock.md) | A held process's debt ran out by the clock |
 | [delayed-interrupts](../cause-delayed-interrupts.md) | A delayed SIGINT was overtaken through shared memory |
@@ -21,19 +23,23 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [late-timer-signals](../cause-late-timer-signals.md) | CPU timers and the time that home's kernel lacks |
 | [lease-for-writers](../cause-lease-for-writers.md) | The look for writers took a lease |
 | [limits-of-two-kernels](../cause-limits-of-two-kernels.md) | A guest's memory is under its host's kernel, and its limits under home's |
+| [lost-children-wait](../cause-lost-children-wait.md) | A lost process waited for a core on which to end |
 | [news-while-catching-up](../cause-news-while-catching-up.md) | A process that was catching up acted on files newer than its signal |
 | [opens-seen-from-outside](../cause-opens-seen-from-outside.md) | A deferred open could be seen from outside the job |
 | [orphans-of-vfork](../cause-orphans-of-vfork.md) | An orphan of `vfork` has no body of its own |
 | [owner-outruns-disk](../cause-owner-outruns-disk.md) | An owner who outruns the disk: either he waits or a guest dies |
 | [planted-links](../cause-planted-links.md) | A confined job's links are followed with its user's rights |
 | [portals-given-away](../cause-portals-given-away.md) | A process left while another had its memory open |
+| [race-in-test-socket](../cause-race-in-test-socket.md) | A race in CPython's own test |
 | [racing-threads](../cause-racing-threads.md) | Threads that race cannot be replayed, but can be rewound |
 | [readable-patches](../cause-readable-patches.md) | Patches in the C library could be read |
 | [relayed-terminal](../cause-relayed-terminal.md) | A confined job's terminal and input are not quite its user's |
+| [replay-after-chmod](../cause-replay-after-chmod.md) | A replay could not fetch a file that had become unreadable |
 | [replay-never-begun](../cause-replay-never-begun.md) | A replay that never began counted as a loss |
 | [replays-share-cores](../cause-replays-share-cores.md) | Replays shared their cores with newborns, and with each other |
 | [rings-read-unseen](../cause-rings-read-unseen.md) | Which of a ring's reads of `/proc/PID/stat` are amended |
 | [roams-own-children](../cause-roams-own-children.md) | Tasks that only roam has made could be noticed |
+| [seams](../cause-seams.md) | Seams between mappings, and an `mremap` that failed |
 | [signal-storm-away](../cause-signal-storm-away.md) | A guest could get on under fast signals only by coming home |
 | [silence-taken-for-death](../cause-silence-taken-for-death.md) | An outage of home's was taken for the death of every host |
 | [silent-keeper-in-ps](../cause-silent-keeper-in-ps.md) | `roam ps` dropped a job whose keeper did not answer |
@@ -41,7 +47,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [states-and-queues](../cause-states-and-queues.md) | A move or a hold showed in a thread's state, and in the kernel's queues |
 | [stored-stack-flags](../cause-stored-stack-flags.md) | A `sigaltstack` of all zeros differed after a move |
 | [stores-by-fuse-daemons](../cause-stores-by-fuse-daemons.md) | A FUSE daemon can overwrite a cached page |
+| [stuck-moves](../cause-stuck-moves.md) | Moves to a slow host kept all others from leaving |
 | [time-that-home-lacks](../cause-time-that-home-lacks.md) | Two readings of CPU time that cannot be made whole |
+| [turns-before-a-parent](../cause-turns-before-a-parent.md) | A parent's stops wait behind every other process |
 | [unbraked-growth](../cause-unbraked-growth.md) | Nothing but a sample stopped a process that was growing |
 | [unseen-senders](../cause-unseen-senders.md) | A tracer does not see a signal being sent |
 | [unseen-wake](../cause-unseen-wake.md) | A replay did not know when a thread woke |
