@@ -116,6 +116,7 @@ demo:
 
 lint: tools
 	scripts/check-scripts
+	scripts/check-docs
 	cargo fmt --all --check
 	scripts/check-imports home host image
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
