@@ -69,3 +69,9 @@ Seed 4101, one run each on a quiet machine, with the results right.
 
 **That overstates the gain, and no target is met.** In the later run every job took 6 to 9% less CPU time for the same work, so 0.79 and 0.89 are fairer. The largest losses are the night's last wave, with 5.6%, and roam's own CPU time, with 5.2%.
 The slowest job is the appender. Moves had risen to 1.62 with [loans](lending.md), in another night; whether the rules above add to that is not known.
+
+## On separate machines, and at full size
+**The ticker was [again uneven](five-hundred-cores.md):** up to 16 on a host, and 16 hosts empty. Home had lost five of its eight cores to its hypervisor. So the guests probably waited for longer than they computed, and such guests get no seat.
+The rule is thus untried on a sound home.
+
+The simulated night of 600 desktops, the same with placement at birth only, and its morning were each stopped after 19 minutes of CPU time, with no result.
