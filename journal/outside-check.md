@@ -3,7 +3,48 @@
 The outside check is a recorder and a judge that share no code with roam or with `tests/checker`. It is in [tests/outside](../tests/outside/README.md). It runs ordinary jobs of four users on
 six nodes, each a process of its own, for 60 s of faults, records what the jobs send and get back, and holds that record against [the list of promises](../docs/promise-list.md).
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
-A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 39 further rows once each (34 up to 7d22a8d, 32 up to ce3c95d).
+A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 41 further rows once each (39 up to f1cf9f24, 34 up to 7d22a8d, 32 up to ce3c95d).
+
+## At 40d44807
+This has the fixes for both breaches below. Each run had six cores of its own, and none was repeated.
+
+| seed | narrowed to | faults | processes | moves | lost | recovered | rejoined | cores busy | broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 9225 large |  | 15 | 97 | 33 | 18 | 0 | 0 | 48% | nothing |
+| 9226 brisk `--recover` |  | 72 | 293 | 375 | 28 | 122 | 0 | 75% | nothing |
+| 9230 crowd |  | 20 | 744 | 365 | 214 | 0 | 0 | 74% | nothing |
+| 9230 crowd `--recover` | `--habits hoards rewrites browses imports table forks heap pool` | 20 | 638 | 477 | 39 | 300 | 51 | 85% | nothing |
+
+## Wider clients and faults, at f1cf9f24
+Each run had six cores of its own, and none was repeated. Seed 9205 had the check as it was, and the others these additions. From here on a seed gives other jobs and faults than before.
+
+| addition | for |
+|---|---|
+| `hoards` and `rewrites`: opens, stats, listings and mappings, held against a model, while the process replaces, renames, bars and rewrites its files, changes its limit and fills its descriptor table (F8). Without roam they gave no wrong answer in 2,400 steps | starts on hosts |
+| the fault `half`: three nodes of six are cut off together. A job with bodies on all three must rejoin (V16) | rejoining |
+| in `commands`: three hosts of six are cut off for a minute (V16); a host dies while it relays an input, which then changes (F6) | rejoining, relayed input |
+
+| seed | narrowed to | faults | processes | moves | lost | recovered | rejoined | cores busy | broken |
+|---|---|---|---|---|---|---|---|---|---|
+| 9205 calm |  | 5 | 49 | 26 | 5 | 0 | 0 | 83% | nothing |
+| 9205 calm `--recover` |  | 5 | 41 | 40 | 0 | 8 | 0 | 88% | nothing |
+| 9200 small | `--habits hoards rewrites browses` | 19 | 271 | 231 | 42 | 0 | 0 | 54% | nothing |
+| 9200 small `--recover` | `--habits hoards rewrites browses` | 21 | 185 | 138 | 15 | 17 | 6 | 43% | V1 |
+| 9202 brisk | `--habits hoards rewrites browses imports table` | 108 | 695 | 245 | 170 | 0 | 0 | 67% | nothing |
+| 9204 mixed | `--faults keeper --seconds 30` | 10 | 223 | 46 | 0 | 0 | 0 | 68% | nothing |
+| 9206 crowd | `--faults half outage blackout` | 6 | 836 | 316 | 113 | 0 | 0 | 63% | nothing |
+| 9206 crowd `--recover` | `--faults half` | 9 | 450 | 281 | 2 | 8 | 46 | 54% | V1 |
+| 9208 small |  | 21 | 351 | 265 | 18 | 0 | 0 | 52% | nothing |
+| 9214 crowd `--recover` | `--faults half outage blackout keeper crash` | 16 | 700 | 264 | 8 | 74 | 34 | 62% | B6, V1 |
+| 9222 crowd `--recover` |  | 15 | 505 | 364 | 7 | 148 | 107 | 76% | nothing |
+
+Of `commands` only the two new ones were run. Both held, and both fail with `--spoil`. After the minute, all bodies went on within 0.6 s. Home sent the input 1.02 times, and 0.04 times after the change.
+`spoil.py` caught 52 spoils of 53. The one for U14 dropped no event, by a mistake of its own. It was mended, and is caught in a record whose home did not crash after its keeper's death.
+
+| run | what the record shows | cause |
+|---|---|---|
+| 9200, 9206 and 9214, V1 | nine processes were not recovered. Each reason that was read says that home could not read a file that the process had mapped | the file had since been barred, and the keeper opened it anew. [Mended](cause-replay-after-chmod.md) for local files. It was first to become one more kind that is not recovered, since an open file would show; but the keeper's canaries hold such files open already |
+| 9214, B6 | a process that had been held, and had then run away for 3.7 s, got SIGTERM. It came home, and wrote for 1.4 s more | it was catching up. `tests/cases/held-outlives-term` made a wrong answer of that, at 6ea925e too. [Narrowed, and still open](cause-news-while-catching-up.md): such a process can still write for over a second, and the rule for B6 is unchanged |
 
 ## At f1cf9f24
 This has the fix for the held orphan below. Each run had four cores, beside `make test`. A first run of 9103 without the flag was ended after 20 s to free the cores, and has no verdict.
