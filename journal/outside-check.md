@@ -5,6 +5,52 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 41 further rows once each (39 up to f1cf9f24, 34 up to 7d22a8d, 32 up to ce3c95d).
 
+## At 51cef441
+A whole round. Each run had six cores of its own, four runs side by side. Nothing was left out, and none was repeated. In all: 16 runs, 400 faults, 5,044 processes, 2,003 moves seen.
+
+| seed | faults | processes | moves | lost | recovered | rejoined | cores busy | broken |
+|---|---|---|---|---|---|---|---|---|
+| 9240 small | 25 | 297 | 246 | 25 | 0 | 0 | 54% | nothing |
+| 9240 small `--recover` | 24 | 251 | 227 | 0 | 9 | 3 | 52% | nothing |
+| 9241 large | 23 | 255 | 29 | 14 | 0 | 0 | 50% | nothing |
+| 9241 large `--recover` | 21 | 93 | 24 | 2 | 6 | 6 | 50% | nothing |
+| 9242 brisk | 98 | 452 | 290 | 132 | 0 | 0 | 65% | nothing |
+| 9242 brisk `--recover` | 97 | 412 | 203 | 20 | 92 | 0 | 66% | nothing |
+| 9243 tight | 11 | 116 | 23 | 6 | 0 | 0 | 49% | nothing |
+| 9243 tight `--recover` | 11 | 98 | 28 | 0 | 4 | 4 | 51% | nothing |
+| 9244 mixed | 21 | 284 | 61 | 28 | 0 | 0 | 43% | nothing |
+| 9244 mixed `--recover` | 21 | 241 | 62 | 0 | 16 | 0 | 52% | nothing |
+| 9245 calm | 0 | 44 | 26 | 0 | 0 | 0 | 93% | nothing |
+| 9245 calm `--recover` | 0 | 34 | 9 | 0 | 0 | 0 | 97% | nothing |
+| 9246 crowd | 18 | 934 | 257 | 116 | 0 | 0 | 67% | P19 |
+| 9246 crowd `--recover` | 18 | 776 | 468 | 11 | 152 | 0 | 77% | B11 |
+| 9247 packed | 6 | 414 | 27 | 1 | 0 | 0 | 74% | nothing |
+| 9247 packed `--recover` | 6 | 343 | 23 | 0 | 2 | 4 | 77% | nothing |
+
+`commands`: all 41 held. The check's first version was run too, unchanged. Its 32 `commands` held.
+
+| seed | faults | processes | moves | lost | recovered | rejoined | cores busy | broken |
+|---|---|---|---|---|---|---|---|---|
+| 9250 brisk | 100 | 380 | 444 | 133 | 0 |  | 69% | nothing |
+| 9250 brisk `--recover` | 101 | 269 | 363 | 11 | 82 |  | 70% | nothing |
+| 9254 crowd | 13 | 911 | 439 | 113 | 0 |  | 73% | nothing |
+| 9254 crowd `--recover` | 12 | 747 | 596 | 5 | 88 |  | 84% | nothing |
+
+| run | what the record shows | cause |
+|---|---|---|
+| 9246, P19 | a process with three threads, at home and just released from a hold, set a handler. That got a value which had been sent 80 ms before | `--seed 9262 --habits rain --faults none --seconds 40` shows it 5 times at 51cef441, and 17 times at f1cf9f24. By reading, a signal is given the details of an earlier one that was put aside while the process caught up |
+| 9246 `--recover`, B11 | four replays of racing threads stalled, and each was begun again. The fifth had run for 0.7 s when its host was paused for 3.9 s. It was still there, standing still and listed as recovering, 120 s after the last fault | **a hang in roam** |
+
+### Second reading
+Between f1cf9f24 and 51cef441 no test was loosened, the checker's rules are unchanged, and no promise in promises.md was reworded.
+
+| change or argument | verdict |
+|---|---|
+| six cases mount bindfs with its subtype | needed, so that they still meet loans |
+| CPython's `test_socket` waits for its client | as strict |
+| an image cannot carry [which neighbours are apart](cause-seams.md#what-is-left) | refuted for neighbours that touch already, which `/proc/PID/maps` shows as two lines |
+| [deferred opens](cause-opens-seen-from-outside.md#what-remains-and-why) and [stores by FUSE daemons](cause-stores-by-fuse-daemons.md) | trade-offs, as they say. Each has an exact and slower alternative, so they count as open |
+
 ## At 40d44807
 This has the fixes for both breaches below. Each run had six cores of its own, and none was repeated.
 
