@@ -63,3 +63,22 @@ The ten comparisons of `make check-random` ran for 15 minutes at a224000 and for
 | `random_events` | | 1799170835222531 | 640 | 1799173525438246 | 640 |
 | `random_events` | `--on n1` | 1799170835222682 | 345 | 1799173525435045 | 375 |
 | `random_events` | `--shuffle 0` | 1799170835229258 | 87 | 1799173525437099 | 99 |
+
+## With several tracing threads, starts on hosts and rejoining
+These are single runs of the parts of each check, with its own options and new seeds, on six cores unless the table says otherwise. No check was run with all four of its seeds.
+"First step" is ca835ef6 with the first change of [that cure](cause-turns-before-a-parent.md), and "both steps" is 40d44807 with the two.
+
+| part of | program | run | size | result |
+|---|---|---|---|---|
+| `check-promises` | ca835ef6 | storm 41 | 286 faults, 4,074 moves seen | **failed**: `LossSeenInTime` twice, by 8.3 and 2.8 s |
+| | first step | storm 41 | 286 faults, 3,683 moves | **failed**: the same twice, by 1.6 and 3.3 s |
+| | both steps | storm 41 | 286 faults, 3,888 moves | passed; the slowest of 625 losses was seen after 8.8 s |
+| | both steps | storm 42 | 285 faults, 3,320 moves | passed; 7.8 s, of 746 |
+| | ca835ef6, first step | storms 43 and 45, cut to 45 and 60 s for a profile | 63 and 80 faults | passed; 9.9 and 8.9 s |
+| `check-recovery` | ca835ef6 | storm 44 | 420 faults, 1,674 moves | passed; 238 recovered, three were a third loss, one had lost both copies of its image |
+| | both steps | storm 43 | 429 faults, 1,766 moves | passed; 250 recovered, two had lost both copies |
+| `check-large` | first step | storm 54, on eight cores | 438 faults, 160 large moves | passed; 7.5 s, of 232 |
+| `test-faults` | first step | `matrix::further` | 41 tests, 14 minutes | all passed |
+| | both steps, on fd9ab287 | the other tests, with `RestlessTracers` | 29 tests, 5 minutes | all passed |
+
+Not run: the two balance runs, a large storm with hosts that are short of memory, and `matrix::further` with `RestlessTracers`.

@@ -43,7 +43,10 @@ Each body's own timer still stops it. The runner now looks at that timer just be
 | home, three times for 10 s | 0 | 0 | 7 s at worst; the cause is not known |
 | three of six hosts, for 60 s | 0 | 0 | 2 s |
 
-A job of twelve Monte Carlo workers under automatic placement had 85% of its speed in the first 3 s after a cut of 42 s, and 95% in the next. A cut of ten minutes has not been tried.
+A job of twelve Monte Carlo workers under automatic placement had 85% of its speed in the first 3 s after a cut of 42 s, and 95% in the next.
+
+A second run, at ca835ef6 with `--seconds 600`, shared six cores with another lab. Home was cut off for 10 s, for **ten minutes** and three times for 10 s, and three hosts for 60 s.
+Nothing was lost or replayed, and the two seconds at full speed were over 2 s after each healing.
 
 Without the flag, `roam-bench mixed --nodes 48` on 32 cores gave 6.03, 6.11 and 6.21 million calls a second, against 5.85, 6.07 and 6.20 with the commit before, run alternately. The copy that the flag adds has not been timed alone.
 
