@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::commands::{ANSWER_TIMEOUT, Caller, send_reply};
 use crate::fair_log::User;
-use crate::job_files::{self, SavedJob};
+use crate::job_files::{self, DISK_RETRY, SavedJob};
 use crate::{Daemon, spawn};
 
 const UNHEARD_CHECK: Duration = Duration::from_millis(300);
@@ -71,16 +71,29 @@ impl Daemon {
         if self.find_job(row.job).is_ok_and(|(_, known)| !known.running) {
             return;
         }
-        let unwritten = file_bytes.is_none().then(|| row.clone());
+        if file_bytes.is_none() {
+            spawn_local(self.clone().write_end(user, row.job));
+        }
         let forgotten = self.history.borrow_mut().finish(user, row, file_bytes.unwrap_or(0));
         self.job_ends.send_replace(());
-        if unwritten.is_some() || !forgotten.is_empty() {
+        if !forgotten.is_empty() {
             let daemon = self.clone();
-            let work = move |state: &Path| {
-                unwritten.into_iter().for_each(|row| job_files::close(state, row));
-                forgotten.into_iter().for_each(|job| job_files::remove(state, job));
-            };
+            let work = move |state: &Path| forgotten.into_iter().for_each(|job| job_files::remove(state, job));
             spawn_local(async move { daemon.state.on_disk(work).await });
+        }
+    }
+
+    /// Tries until the disk takes it, or the job is forgotten.
+    async fn write_end(self: Rc<Self>, user: User, job: u64) {
+        let mut has_warned = false;
+        while let Ok((_, row)) = self.find_job(job) {
+            let losses = self.history.borrow().entries_of(job);
+            let written = self.state.on_disk(move |state| job_files::close(state, user, row, losses)).await;
+            let Some(Err(error)) = written else { return };
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(job, %error, "the end of this job is not recorded on the disk yet");
+            }
+            sleep(DISK_RETRY).await;
         }
     }
 

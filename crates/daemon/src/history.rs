@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use roam_protocol::job_file::Entry;
 use roam_protocol::listing::{Event, EventKind, JobRow};
 use tokio::sync::broadcast;
 
@@ -87,6 +88,8 @@ impl History {
 
     /// Takes over what an earlier daemon knew. Returns the jobs that are forgotten to make room.
     pub fn restore(&mut self, mut jobs: Vec<SavedJob>) -> Vec<u64> {
+        // The first to have ended is the first to be forgotten.
+        jobs.sort_by(|one, other| one.row.ended.unwrap_or(0.0).total_cmp(&other.row.ended.unwrap_or(0.0)));
         let losses = jobs.iter_mut().flat_map(|job| job.losses.drain(..).map(|loss| (job.user, loss)));
         let mut losses: Vec<_> = losses.collect();
         losses.sort_by(|(_, one), (_, other)| one.time.total_cmp(&other.time));
@@ -108,6 +111,13 @@ impl History {
         let mut all = Vec::from_iter(self.losses.iter().chain(self.unfinished.iter()));
         all.sort_by(|(_, one), (_, other)| one.time.total_cmp(&other.time));
         all
+    }
+
+    /// What a job's file should have between its head and its end.
+    pub fn entries_of(&self, job: u64) -> Vec<Entry> {
+        let of_job = |(_, event): (u32, &Event)| (event.job == job).then(|| event.clone());
+        let losses = self.losses.iter().filter_map(of_job).map(Entry::Loss);
+        losses.chain(self.unfinished.iter().filter_map(of_job).map(Entry::Unfinished)).collect()
     }
 
     /// Every event from now on.

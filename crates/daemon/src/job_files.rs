@@ -2,11 +2,13 @@
 //!
 //! All of this can wait for the disk, so once the daemon serves, it is done through `State::on_disk`.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use roam_os::procfs::boot_id;
 use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow, JobState};
 use roam_protocol::timeline::Timeline;
@@ -14,6 +16,8 @@ use roam_protocol::timeline::Timeline;
 use crate::fair_log::User;
 use crate::rolls;
 
+/// The pause before a write that the disk has refused is tried again.
+pub const DISK_RETRY: Duration = Duration::from_secs(3);
 const FOLDER: &str = "jobs";
 /// The mode of a file whose job's end could not be written, as where room cannot be reserved. A mode needs no room.
 const UNWRITTEN_END: u32 = 0o400;
@@ -32,41 +36,54 @@ fn path(state: &Path, job: u64) -> PathBuf {
     state.join(FOLDER).join(job.to_string())
 }
 
-/// Returns the file, locked, for the job's keeper.
-pub fn create(state: &Path, User { uid, account }: User, row: JobRow) -> io::Result<File> {
-    DirBuilder::new().recursive(true).mode(0o700).create(state.join(FOLDER))?;
-    let file = File::options().append(true).create_new(true).mode(0o600).open(path(state, row.job))?;
+/// Returns the file, locked, for the job's keeper. If the disk has no room it is left empty, and the keeper begins it later.
+pub fn create(state: &Path, user: User, row: JobRow) -> io::Result<File> {
+    let file = open_to_append(state, row.job, File::options().create_new(true))?;
     file.try_lock()?;
-    roam_os::disk::reserve_after_end(&file, 2 * ROOM_FOR_END_BYTES)?;
-    append(&file, Entry::Owner { uid, account, boot: boot_id() })?;
-    append(&file, Entry::Job(row)).map(|()| file)
+    let job = row.job;
+    let room = roam_os::disk::reserve_after_end(&file, 2 * ROOM_FOR_END_BYTES);
+    if let Err(error) = room.and_then(|()| append(&file, [owner(user), Entry::Job(row)])) {
+        tracing::warn!(job, %error, "this job will not be recorded on the disk until that has room");
+        file.set_len(0)?;
+    }
+    Ok(file)
 }
 
-fn boot_id() -> Option<String> {
-    Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
+fn open_to_append(state: &Path, job: u64, options: &mut OpenOptions) -> io::Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(state.join(FOLDER))?;
+    options.append(true).mode(0o600).open(path(state, job))
+}
+
+fn owner(User { uid, account }: User) -> Entry {
+    Entry::Owner { uid, account, boot: boot_id() }
 }
 
 /// For a job whose keeper has died. Its end follows.
 pub fn add_unfinished(state: &Path, job: u64, events: Vec<Event>) -> io::Result<()> {
     let mut text = Vec::new();
-    events.into_iter().try_for_each(|event| append(&mut text, Entry::Unfinished(event)))?;
+    append(&mut text, events.into_iter().map(Entry::Unfinished))?;
     let mut file = File::options().append(true).open(path(state, job))?;
     roam_os::disk::reserve_after_end(&file, text.len() as u64 + ROOM_FOR_END_BYTES)?;
     file.write_all(&text)
 }
 
-/// For a job whose keeper could not write its end.
-pub fn close(state: &Path, row: JobRow) {
-    let (job, path) = (row.job, path(state, row.job));
-    let written = File::options().append(true).open(&path).and_then(|file| append(&file, Entry::Job(row)));
-    if let Err(error) = written {
-        let is_marked = fs::set_permissions(&path, Permissions::from_mode(UNWRITTEN_END)).is_ok();
-        tracing::warn!(job, is_marked, %error, "the end of this job is not recorded on the disk");
-    }
+/// For a job whose keeper could not write its end. A file that was never begun is written whole, with these `losses`.
+pub fn close(state: &Path, user: User, row: JobRow, losses: Vec<Entry>) -> io::Result<()> {
+    let job = row.job;
+    let write = |file: File| {
+        if matches!(entries(open(state, job)?).nth(1), Some(Entry::Job(_))) {
+            return append(&file, [Entry::Job(row)]);
+        }
+        let head = [owner(user), Entry::Job(JobRow { running: true, ..row.clone() })];
+        file.set_len(0)?;
+        append(&file, head.into_iter().chain(losses).chain([Entry::Job(row)])).inspect_err(|_| _ = file.set_len(0))
+    };
+    let written = open_to_append(state, job, File::options().create(true)).and_then(write);
+    written.inspect_err(|_| _ = fs::set_permissions(path(state, job), Permissions::from_mode(UNWRITTEN_END)))
 }
 
-fn append(mut file: impl Write, entry: Entry) -> io::Result<()> {
-    file.write_all(format!("\n{}", serde_json::to_string(&entry)?).as_bytes())
+fn append(mut file: impl Write, entries: impl IntoIterator<Item = Entry>) -> io::Result<()> {
+    entries.into_iter().try_for_each(|entry| file.write_all(format!("\n{}", serde_json::to_string(&entry)?).as_bytes()))
 }
 
 pub fn remove(state: &Path, job: u64) {
@@ -82,14 +99,15 @@ pub fn has_keeper(file: &File) -> bool {
     file.try_lock_shared().is_err()
 }
 
-/// The oldest first. Files that a power cut or a full disk has left without a job are removed.
+/// The oldest first. Files that a power cut or a full disk has left without a job or a keeper are removed.
 pub fn read_all(state: &Path) -> Vec<SavedJob> {
     let entries = fs::read_dir(state.join(FOLDER)).into_iter().flatten().flatten();
     let mut jobs: Vec<u64> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
     jobs.sort_unstable();
     let read_or_remove = |job| {
-        let saved = read(state, open(state, job).ok()?).filter(|saved| saved.row.job == job);
-        if saved.is_none() {
+        let file = open(state, job).ok()?;
+        let (has_keeper, saved) = (has_keeper(&file), read(state, file).filter(|saved| saved.row.job == job));
+        if saved.is_none() && !has_keeper {
             remove(state, job);
         }
         saved

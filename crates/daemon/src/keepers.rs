@@ -27,7 +27,6 @@ use crate::state::unix_seconds;
 use crate::{Daemon, explain, job_files, spawn};
 
 const OUTBOX_LIMIT: usize = 1024;
-const ROLL_RETRY: Duration = Duration::from_secs(10);
 const SILENCE_CHECK: Duration = Duration::from_secs(1);
 /// The status with which `roam run` exits if it cannot be seized.
 const NOT_STARTED: u8 = 125;
@@ -131,13 +130,16 @@ impl Daemon {
         }
         let (owner, row) = (whose(&spec), spec.first_row());
         let file = self.state.on_disk(move |state| job_files::create(state, owner, row)).await.and_then(|made| {
-            made.inspect_err(|error| tracing::warn!(job, %error, "this job will not be recorded on the disk")).ok()
+            made.inspect_err(
+                |error| tracing::warn!(job, %error, "this job will not be recorded on the disk until it ends"),
+            )
+            .ok()
         });
         let outcome = self.start_keeper(&spec, file, claim).await;
         // A keeper that has never spoken has left a file without an end.
         if outcome.is_err() {
             let row = spec.first_row().ended(NOT_STARTED, unix_seconds());
-            self.state.on_disk(move |state| job_files::close(state, row)).await;
+            self.state.on_disk(move |state| job_files::close(state, owner, row, Vec::new())).await;
         }
         outcome
     }
@@ -258,7 +260,7 @@ impl Daemon {
         while let Some(lines) = self.with_roll(key, Roll::take_lines).flatten() {
             if !matches!(self.state.on_disk(move |state| rolls::write(state, job, lines)).await, Some(Ok(()))) {
                 self.with_roll(key, Roll::distrust_file);
-                tokio::time::sleep(ROLL_RETRY).await;
+                tokio::time::sleep(job_files::DISK_RETRY).await;
             }
         }
         self.with_roll(key, |roll| roll.is_being_written = false);

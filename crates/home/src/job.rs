@@ -31,7 +31,7 @@ use crate::link::{self, Host, Links, Stamper};
 use crate::losses::Losses;
 use crate::record::{Accounts, Broadcast, Processes, Record};
 use crate::recovery::Store;
-use crate::report::{Reports, invocation, unix_seconds};
+use crate::report::{Reports, unix_seconds};
 use crate::trace::servers::Servers;
 use crate::tracers::Tracers;
 use crate::turns::Turns;
@@ -219,7 +219,7 @@ impl Job {
 
     /// With what it takes to run the process again. To be called while it is still listed on its host.
     pub fn announce_loss(&self, record: &Record, pid: Pid, reason: String) {
-        let Invocation { command, directory } = invocation(record, pid);
+        let Invocation { command, directory } = record.invocation();
         let loss =
             Event { command, directory, ..self.event(EventKind::Lost, pid, Some(self.node_of(record)), None, reason) };
         self.reports.file.add_loss(&loss);

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::path::PathBuf;
 
 use rustix::fs::OFlags;
 
@@ -189,6 +190,11 @@ fn listed_limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[L
 /// A line of `mountinfo`.
 pub struct Mount {
     pub id: u64,
+    /// Like `8:1`.
+    pub device: String,
+    /// The folder of its file system that it shows, and where.
+    pub root: PathBuf,
+    pub place: PathBuf,
     /// It shows the root of its file system, and not only a part.
     pub is_whole: bool,
     /// Those of the mount itself, between commas.
@@ -202,10 +208,16 @@ impl Mount {
     pub fn parse(line: &str) -> Option<Self> {
         let (mount, system) = line.split_once(" - ")?;
         let (mut fields, kind) = (mount.split(' '), system.split(' ').next()?.to_owned());
-        let (id, is_whole) = (fields.next()?.parse().ok()?, fields.nth(2)? == "/");
+        let (id, device) = (fields.next()?.parse().ok()?, fields.nth(1)?.to_owned());
+        let (root, place) = (unescaped(fields.next()?), unescaped(fields.next()?));
+        let (is_whole, options) = (root.as_os_str() == "/", fields.next()?.to_owned());
         let system_options = system.split(' ').nth(2).unwrap_or_default().to_owned();
-        Some(Self { id, is_whole, options: fields.nth(1)?.to_owned(), kind, system_options })
+        Some(Self { id, device, root, place, is_whole, options, kind, system_options })
     }
+}
+
+fn unescaped(path: &str) -> PathBuf {
+    path.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\012", "\n").replace(r"\134", "\\").into()
 }
 
 pub fn mounts(tid: i32) -> io::Result<impl Iterator<Item = Mount>> {
@@ -237,6 +249,10 @@ impl Arguments {
         let start = &self.0[..self.0.len().min(Self::LISTED_BYTES)];
         String::from_utf8_lossy(start).trim_end_matches('\0').replace('\0', " ")
     }
+}
+
+pub fn boot_id() -> Option<String> {
+    Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
 /// One of the `AT_*` values that the kernel gave a 64-bit program at its start.

@@ -6,6 +6,8 @@
 //!
 //! A file without an end is that of a job which was killed. So no other entry is written unless room for the end is reserved behind it.
 //! The exception is a file from before a power cut, which may have lost its end.
+//!
+//! What a full disk refuses is written later. If that is the file's head, the keeper gets an empty file and begins it itself.
 
 use std::time::Duration;
 

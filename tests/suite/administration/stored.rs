@@ -7,17 +7,29 @@ use roam_tests::{Lab, Value};
 use super::in_repository;
 use crate::membership::restart_daemon;
 
-/// One failed, one lost its process, one was recovered, and one outlived the daemon that had started it.
-const ENDED: [u64; 4] = [1, 3, 4, 6];
-const CUT_SHORT: u64 = 5;
-
-fn stored(name: &str) -> String {
-    fs::read_to_string(in_repository(&format!("tests/stored/0.1.0/{name}"))).expect("a stored file")
+struct Release {
+    folder: &'static str,
+    /// One failed, one lost its process, one was recovered, and one outlived the daemon that had started it.
+    ended: [u64; 4],
+    /// Its keeper was killed.
+    killed: Option<u64>,
+    /// Its home went down, with so many processes on its roll.
+    cut_short: (u64, usize),
 }
 
-fn last_entry(job: u64, kind: &str) -> Value {
-    let of_kind = |line: &str| serde_json::from_str::<Value>(line).ok()?.get(kind).cloned();
-    stored(&format!("jobs/{job}")).lines().rev().find_map(of_kind).expect("such an entry")
+impl Release {
+    fn stored(&self, name: &str) -> String {
+        fs::read_to_string(in_repository(&format!("tests/stored/{}/{name}", self.folder))).expect("a stored file")
+    }
+
+    fn entries(&self, job: u64, kind: &str) -> Vec<Value> {
+        let of_kind = |line: &str| serde_json::from_str::<Value>(line).ok()?.get(kind).cloned();
+        self.stored(&format!("jobs/{job}")).lines().filter_map(of_kind).collect()
+    }
+
+    fn last_entry(&self, job: u64, kind: &str) -> Value {
+        self.entries(job, kind).pop().expect("such an entry")
+    }
 }
 
 #[track_caller]
@@ -27,36 +39,52 @@ fn assert_keeps(shown: &Value, old: &Value) {
             assert_keeps(shown.get(name).unwrap_or_else(|| panic!("no {name} in {shown}")), value);
         }
     } else {
-        // The parser may miss a fraction's last bit.
-        let is_close = shown.as_f64().zip(old.as_f64()).is_some_and(|(shown, old)| (shown - old).abs() < 1e-5);
-        assert!(is_close || shown == old, "{old} is shown as {shown}");
+        assert_eq!(shown, old);
     }
 }
 
 #[test]
 fn job_records_and_settings_of_the_first_release_open_whole() {
+    assert_opens_whole(&Release { folder: "0.1.0", ended: [1, 3, 4, 6], killed: None, cut_short: (5, 0) });
+}
+
+#[test]
+fn job_records_and_settings_of_the_second_release_open_whole() {
+    assert_opens_whole(&Release { folder: "b1890f55", ended: [1, 2, 3, 4], killed: Some(5), cut_short: (6, 2) });
+}
+
+fn assert_opens_whole(release: &Release) {
     let lab = Lab::with_nodes(1);
     let home = lab.node(0);
-    home.write("old.toml", stored("roam.toml"));
+    home.write("old.toml", release.stored("roam.toml"));
     home.shell("roam daemon --check --config old.toml").ok();
 
-    for job in ENDED.into_iter().chain([CUT_SHORT]) {
-        home.write(&job.to_string(), stored(&format!("jobs/{job}")));
+    let (with_ends, (cut_short, on_roll)) = (release.ended.into_iter().chain(release.killed), release.cut_short);
+    let files = with_ends.clone().chain([cut_short]).map(|job| format!("jobs/{job}"));
+    for name in files.chain((on_roll > 0).then(|| format!("rolls/{cut_short}"))) {
+        home.write("sample", release.stored(&name));
+        home.shell(&format!("install -D -m 600 sample /var/lib/roam/{name}")).ok();
     }
-    home.shell("install -D -m 600 -t /var/lib/roam/jobs [0-9]").ok();
     restart_daemon(home);
 
     let rows = home.jobs();
     let row = |job: u64| rows.iter().find(|row| row["job"] == job).expect("the job's row");
-    for job in ENDED {
-        let (end, number) = (last_entry(job, "job"), job.to_string());
+    let losses = home.shell("roam events --lost --json").ok();
+    let losses = losses.lines().map(|line| serde_json::from_str::<Value>(line).expect("an event"));
+    let losses_of = |job: u64| Vec::from_iter(losses.clone().filter(|loss| loss["job"] == job));
+    for job in with_ends {
+        let end = release.last_entry(job, "job");
         assert_keeps(row(job), &end);
-        assert_eq!(end["status"], home.exec(&["roam", "wait", &number]).code);
-        let spans = last_entry(job, "timeline")["lives"][0]["spans"].as_array().map(Vec::len);
-        assert_eq!(Some(home.exec(&["roam", "trace", &number]).ok().matches("why_there").count()), spans);
+        assert_eq!(end["status"], home.exec(&["roam", "wait", &job.to_string()]).code);
+        let (shown, old) = (losses_of(job), ["loss", "unfinished"].map(|kind| release.entries(job, kind)).concat());
+        assert_eq!(shown.len(), old.len());
+        shown.iter().zip(&old).for_each(|(shown, old)| assert_keeps(shown, old));
     }
-    assert!(row(CUT_SHORT)["state"] == "ended" && row(CUT_SHORT)["status"].is_null(), "{rows:?}");
-    let losses: Vec<_> = home.events().into_iter().filter(|event| event["kind"] == "lost").collect();
-    assert_eq!(losses.len(), 1);
-    assert_keeps(&losses[0], &last_entry(3, "loss"));
+    for job in release.ended {
+        let spans = release.last_entry(job, "timeline").to_string().matches("since_us").count();
+        assert_eq!(home.exec(&["roam", "trace", &job.to_string()]).ok().matches("why_there").count(), spans);
+    }
+    assert!(row(cut_short)["state"] == "ended" && row(cut_short)["status"].is_null(), "{rows:?}");
+    assert_eq!(losses_of(cut_short).iter().filter(|loss| loss["command"].is_string()).count(), on_roll);
+    assert_eq!(home.events().iter().filter(|event| event["kind"] == "lost").count(), 1);
 }

@@ -1,9 +1,13 @@
 //! A process's arguments, which are in its memory. A thread that waits for a file server may hold the lock on that.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use roam_os::procfs::{self, Arguments, Stat};
+use roam_os::task::Task;
+use roam_protocol::job_file::Invocation;
+use roam_protocol::listing::quoted;
 
 use super::Record;
 
@@ -16,9 +20,23 @@ impl Record {
             .map_or_else(|| self.timeline.borrow().command().to_owned(), |arguments| arguments.listed())
     }
 
-    /// `None` if they cannot be read in time.
-    pub fn arguments(&self) -> Option<Arguments> {
-        self.read_arguments(Stat::of_process(self.pid.0).ok().as_ref())
+    /// What it takes to run its program again.
+    pub fn invocation(&self) -> Invocation {
+        Invocation::clone(&self.invocation.lock())
+    }
+
+    /// For a program that has yet to run, and so to change its folder or title. Returns its command line.
+    pub fn note_invocation(&self) -> String {
+        let (arguments, folder) = (Arguments::of(self.pid.0), Task::of(self.pid.0).and_then(|it| it.read_link("cwd")));
+        *self.invocation.lock() = Arc::new(Invocation {
+            command: arguments.exact().map(|words| words.map(quoted).collect::<Vec<_>>().join(" ")),
+            directory: folder.ok().and_then(|path| path.into_os_string().into_string().ok()),
+        });
+        arguments.listed()
+    }
+
+    pub fn inherit_invocation(&self, parent: &Self) {
+        *self.invocation.lock() = parent.invocation.lock().clone();
     }
 
     fn read_arguments(&self, stat: Option<&Stat>) -> Option<Arguments> {

@@ -17,6 +17,7 @@ use roam_os::clock::{self, Cpu};
 use roam_os::locked::Locked;
 use roam_os::procfs::{self, Stat};
 use roam_os::tracee::Wakeup;
+use roam_protocol::job_file::Invocation;
 use roam_protocol::link::{News, Report};
 use roam_protocol::listing::MoveRow;
 use roam_protocol::migrate::{Copies, Place};
@@ -69,6 +70,8 @@ pub struct Record {
     /// Only while it is a deputy. Locked while the thread comes or goes, which another process's task may ask for.
     pub spare: Mutex<Option<Spare>>,
     sampler: Sampler,
+    /// The folder and arguments with which its program began. Its forks share them.
+    invocation: parking_lot::Mutex<std::sync::Arc<Invocation>>,
     /// A read of its arguments that has not ended.
     slow_arguments: parking_lot::Mutex<Option<mpsc::Receiver<procfs::Arguments>>>,
 }
@@ -189,7 +192,7 @@ impl Facts {
 impl Record {
     fn new(pid: Pid, parent: Option<Pid>) -> Self {
         let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
-        let (spare, slow_arguments) = Default::default();
+        let (spare, invocation, slow_arguments) = Default::default();
         let (copies, has_turn, peak_bytes) = (Copies::new(Place::Home).into(), Locked::new(false), Locked::new(0));
         Self {
             pid,
@@ -212,6 +215,7 @@ impl Record {
             timeline,
             spare,
             sampler,
+            invocation,
             slow_arguments,
         }
     }

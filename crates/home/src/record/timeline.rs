@@ -4,7 +4,7 @@ use roam_protocol::Epoch;
 use roam_protocol::timeline::{Doing, Span};
 
 const MOST_SPANS: usize = 256;
-pub const TEXT_LIMIT_BYTES: usize = 160;
+const TEXT_LIMIT_BYTES: usize = 160;
 
 /// What a process is doing, and as which body.
 pub type Standing = (Doing, Option<Epoch>);

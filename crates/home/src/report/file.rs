@@ -1,5 +1,6 @@
 //! The keeper's part of [the job's file](roam_protocol::job_file). Other threads write it, so a slow disk delays no process.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use roam_os::locked::Locked;
 use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow};
+use roam_protocol::local::KeeperSpec;
 use roam_protocol::timeline::Timeline;
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking, spawn_local};
@@ -21,44 +23,87 @@ const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct JobFile {
     /// The lock is fair, and so keeps the entries in order.
-    file: Arc<Mutex<File>>,
+    writer: Arc<Mutex<Writer>>,
     loss_bytes: Locked<usize>,
     seconds_at_last_row: Locked<f64>,
 }
 
+struct Writer {
+    file: File,
+    /// What the file begins with, in case the daemon had no room for it.
+    head: Vec<u8>,
+    /// The entries that the disk has yet to take. Their limits are those of the file.
+    unwritten: VecDeque<Vec<u8>>,
+}
+
+impl Writer {
+    /// Each entry is written only if so much room can be reserved behind it.
+    fn catch_up(&mut self, room_bytes: u64) -> io::Result<()> {
+        let append = |mut file: &File, text: &[u8]| {
+            roam_os::disk::reserve_after_end(file, text.len() as u64 + room_bytes)?;
+            file.write_all(text)
+        };
+        if !self.is_begun()? {
+            append(&self.file, &self.head).inspect_err(|_| _ = self.file.set_len(0))?;
+        }
+        while let Some(line) = self.unwritten.front() {
+            append(&self.file, line)?;
+            self.unwritten.pop_front();
+        }
+        Ok(())
+    }
+
+    fn is_begun(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.len() > 0)
+    }
+}
+
 impl JobFile {
-    pub fn inherit() -> io::Result<Self> {
-        let file = Arc::new(Mutex::new(io::stdin().as_fd().try_clone_to_owned()?.into()));
-        Ok(Self { file, loss_bytes: Locked::new(0), seconds_at_last_row: Locked::new(0.0) })
+    pub fn inherit(spec: &KeeperSpec) -> io::Result<Self> {
+        let file = io::stdin().as_fd().try_clone_to_owned()?.into();
+        let owner = Entry::Owner { uid: spec.uid, account: spec.key.uid(), boot: roam_os::procfs::boot_id() };
+        let head = [owner, Entry::Job(spec.first_row())].map(encode).concat();
+        let writer = Arc::new(Mutex::new(Writer { file, head, unwritten: VecDeque::new() }));
+        Ok(Self { writer, loss_bytes: Locked::new(0), seconds_at_last_row: Locked::new(0.0) })
     }
 
     pub fn add_loss(&self, loss: &Event) {
         let line = encode(Entry::Loss(loss.clone()));
         self.loss_bytes.update(|bytes| bytes + line.len());
         if self.loss_bytes.get() <= LOSS_LIMIT_BYTES {
-            self.add(line);
+            self.add(Some(line));
         }
     }
 
     /// The last of these is all that is known of a job whose home loses its power.
     pub fn add_progress(&self, row: &JobRow) {
-        if row.progress.seconds >= self.seconds_at_last_row.get() * AGE_FACTOR {
+        let is_due = row.progress.seconds >= self.seconds_at_last_row.get() * AGE_FACTOR;
+        if is_due {
             self.seconds_at_last_row.set(row.progress.seconds);
-            self.add(encode(Entry::Job(row.clone())));
+            self.add(Some(encode(Entry::Job(row.clone()))));
+        } else if self.writer.try_lock().is_ok_and(|writer| !writer.unwritten.is_empty()) {
+            self.add(None);
         }
     }
 
-    fn add(&self, line: Vec<u8>) {
-        self.work(move |file| {
-            roam_os::disk::reserve_after_end(file, line.len() as u64 + ROOM_FOR_END_BYTES)?;
-            file.write_all(&line)
+    fn add(&self, line: Option<Vec<u8>>) {
+        self.work(move |writer| {
+            writer.unwritten.extend(line);
+            writer.catch_up(ROOM_FOR_END_BYTES)
         });
     }
 
     /// Returns the file's length, unless the disk has failed or is too slow.
     pub async fn finish(&self, row: JobRow, timeline: Timeline, must_sync: bool) -> Option<u64> {
-        let written = self.work(move |file| {
-            file.write_all(&[Entry::Job(row), Entry::Timeline(timeline)].map(encode).concat())?;
+        let written = self.work(move |writer| {
+            let [end, timeline] = [Entry::Job(row), Entry::Timeline(timeline)].map(encode);
+            let caught_up = writer.catch_up(end.len() as u64);
+            // The end matters more than the entries before it, but is of no use without the head.
+            if !writer.is_begun()? {
+                caught_up?;
+            }
+            let file = &mut writer.file;
+            file.write_all(&[end, timeline].concat())?;
             // This gives back what is left of the reserved room.
             let bytes = file.metadata()?.len();
             file.set_len(bytes)?;
@@ -72,12 +117,12 @@ impl JobFile {
 
     fn work<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&mut File) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&mut Writer) -> io::Result<T> + Send + 'static,
     ) -> JoinHandle<Option<T>> {
-        let file = self.file.clone();
+        let writer = self.writer.clone();
         spawn_local(async move {
-            let mut file = file.lock_owned().await;
-            let outcome = spawn_blocking(move || work(&mut file)).await.ok()?;
+            let mut writer = writer.lock_owned().await;
+            let outcome = spawn_blocking(move || work(&mut writer)).await.ok()?;
             outcome.inspect_err(|error| tracing::debug!(%error, "the job's file was not written")).ok()
         })
     }

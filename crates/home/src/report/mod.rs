@@ -25,7 +25,6 @@ use self::file::JobFile;
 use self::hunger::Hunger;
 use self::progress::Tracker;
 use self::roll::Roll;
-pub use self::roll::invocation;
 use self::summary::Summary;
 pub use self::terminal::Terminal;
 pub use self::timeline::{JobTimeline, unix_seconds};
@@ -64,7 +63,7 @@ impl Reports {
             root_status: Locked::new(None),
             terminal: Terminal::new(spec),
             summary: Summary::new(spec),
-            file: JobFile::inherit()?,
+            file: JobFile::inherit(spec)?,
             hunger: Hunger::default(),
             roll: Roll::default(),
             is_home_cut_off: Locked::new(false),

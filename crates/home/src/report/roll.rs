@@ -8,13 +8,10 @@ use std::time::{Duration, Instant};
 
 use roam_net::local::LineSender;
 use roam_os::locked::Locked;
-use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::job_file::{Invocation, RollChange};
-use roam_protocol::listing::quoted;
 use roam_protocol::local::FromKeeper;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::timeline::unix_seconds;
@@ -38,15 +35,6 @@ struct Notes {
     untold: HashMap<Pid, u64>,
     ended: Vec<Pid>,
     is_daemon_new: bool,
-}
-
-/// What it takes to run the process again. `pid` is its own, or that of a vfork child which has outlived it.
-pub fn invocation(record: &Record, pid: Pid) -> Invocation {
-    let directory = Task::of(pid.0).and_then(|task| task.read_link("cwd")).ok();
-    Invocation {
-        command: record.arguments().and_then(|all| Some(all.exact()?.map(quoted).collect::<Vec<_>>().join(" "))),
-        directory: directory.and_then(|path| path.into_os_string().into_string().ok()),
-    }
 }
 
 impl Roll {
@@ -83,7 +71,7 @@ impl Roll {
             let records = Vec::from_iter(untold.into_iter().filter_map(|pid| processes.get(pid)));
             if !records.is_empty() {
                 let left;
-                (change.begun, left) = spawn_blocking(|| read(records)).await.unwrap_or_default();
+                (change.begun, left) = read(records);
                 self.put_back(left);
             }
             if change.is_whole || !change.begun.is_empty() || !change.ended.is_empty() {
@@ -114,7 +102,7 @@ impl Roll {
 fn read(mut records: Vec<Arc<Record>>) -> (Vec<(Pid, Invocation)>, Vec<Arc<Record>>) {
     let (mut begun, mut bytes) = (Vec::new(), 0);
     while let Some(record) = records.pop_if(|_| bytes < ROUND_BYTES) {
-        let invocation = invocation(&record, record.pid);
+        let invocation = record.invocation();
         bytes += invocation.bytes();
         begun.push((record.pid, invocation));
     }

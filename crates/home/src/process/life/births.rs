@@ -5,13 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Context;
-use roam_abi::cpu::{Registers, words_of};
+use roam_abi::cpu::Registers;
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
 use roam_os::confine::{Relays, seal_pipe};
 use roam_os::credentials::FileCredentials;
-use roam_os::procfs;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, Order, Outcome, Request};
@@ -28,7 +27,6 @@ use crate::process::kills::overdue_signal;
 use crate::process::thread::State;
 use crate::process::thread::Thread;
 use crate::record::Mail;
-use crate::record::timeline::TEXT_LIMIT_BYTES;
 use crate::recovery::Store;
 use crate::trace::{fuse, privileges};
 
@@ -161,6 +159,7 @@ impl Process {
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
+        process.record.inherit_invocation(&self.record);
         process.program = self.program.fork(self.pid);
         Ok(Some(process))
     }
@@ -296,7 +295,7 @@ impl Process {
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.wakeup);
         let was_away = self.role.is_deputy();
-        let command = first_words(&tracee).unwrap_or_else(|| procfs::Arguments::of(self.pid.0).listed());
+        let command = self.record.note_invocation();
         self.threads.insert(self.pid, Thread::new(tracee, self.pid));
         self.thread(self.pid)?.used_away = used_away;
         let portals = std::mem::take(&mut self.program.portals).exec(self.pid);
@@ -333,14 +332,4 @@ impl Process {
         }
         Ok(())
     }
-}
-
-/// The start of the command line of a program that has yet to run. Its stack is much cheaper to read than its /proc.
-fn first_words(thread: &Tracee) -> Option<String> {
-    let start = thread.peek(thread.registers().ok()?.rsp, 16).ok()?;
-    let [count, first] = Vec::from_iter(words_of(&start))[..] else { return None };
-    let mut bytes = [0; TEXT_LIMIT_BYTES];
-    let len @ 1.. = thread.peek_some(first, &mut bytes) else { return None };
-    let words: Vec<_> = bytes[..len].split(|byte| *byte == 0).take(count as usize).collect();
-    Some(String::from_utf8_lossy(&words.join(&b' ')).into_owned())
 }
