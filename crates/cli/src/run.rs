@@ -4,12 +4,14 @@ use std::env;
 use std::ffi::OsString;
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use roam_daemon::Size;
 use roam_os::confine::Confinement;
+use roam_os::inherit::OneThread;
 use roam_protocol::NodeId;
 use roam_protocol::local::{COMMAND_LIMIT_CHARS, MOST_CPUS, Reply, Request, RunOptions};
 
@@ -21,9 +23,25 @@ use crate::listings;
 pub const ROAM_FAILED: u8 = 125;
 const CANNOT_EXECUTE: u8 = 126;
 const NOT_FOUND: u8 = 127;
-/// A user's default, and the variable that keeps the value with which the job began.
-const CONFINE: (&str, &str) = ("ROAM_CONFINE", "ROAM_JOB_CONFINE");
-const HOSTS: (&str, &str) = ("ROAM_HOSTS", "ROAM_JOB_HOSTS");
+const CONFINE: Protection =
+    Protection { setting: "confine", variable: "ROAM_CONFINE", at_start: "ROAM_JOB_CONFINE", waiver: "--no-confine" };
+const HOSTS: Protection =
+    Protection { setting: "hosts", variable: "ROAM_HOSTS", at_start: "ROAM_JOB_HOSTS", waiver: "--hosts all" };
+/// Lists the site's settings that the job has turned off. A command inside it may have no daemon to ask.
+const WAIVED: &str = "ROAM_JOB_WAIVED";
+/// The libraries that the command is to preload, and where that list is kept while this program does without them.
+const PRELOAD: (&str, &str) = ("LD_PRELOAD", "ROAM_JOB_PRELOAD");
+
+/// The names of a protection that a job can have by default.
+struct Protection {
+    /// The site's default.
+    setting: &'static str,
+    /// The user's, and the variable that keeps the value with which the job began.
+    variable: &'static str,
+    at_start: &'static str,
+    /// The flag that turns both off.
+    waiver: &'static str,
+}
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -92,11 +110,13 @@ impl Run {
     fn enter_job(&self, program: &mut Command) -> Result<()> {
         // The daemon would say the same, but a job must go on while there is none.
         if roam_daemon::keeper_of(std::process::id() as i32).is_some() {
-            return self.stay_in_job(|| match ask_to_run("", &mut RunOptions::default())? {
+            let mut asked = RunOptions { on: self.on.clone().map(NodeId), ..RunOptions::default() };
+            return self.stay_in_job(|| match ask_to_run("", &mut asked)? {
                 Reply::InJob(options) => Ok(options),
                 _ => Ok(None),
             });
         }
+        shed_threads(program)?;
         let cpus = match self.cpus {
             Some(Cpus::All) => Some(listings::slots()?.clamp(1, MOST_CPUS)),
             Some(Cpus::Count(count)) => Some(count),
@@ -108,11 +128,12 @@ impl Run {
         let recover = (self.recover || self.no_recover).then_some(self.recover);
         // Only the reply tells whether the site confines the job.
         let (relays_pipe, ties) = roam_os::confine::ties()?;
+        let as_bytes = |folders: Vec<PathBuf>| folders.into_iter().map(OsString::from).collect();
         let mut options = RunOptions {
             shared_pipes: Vec::new(),
             relays_pipe: Some(relays_pipe.as_raw_fd()),
             recover,
-            confine: self.confinement()?,
+            confine: self.confinement()?.map(as_bytes),
             any_links: self.any_links,
             hosts: self.hosts()?,
             on: self.on.clone().map(NodeId),
@@ -131,14 +152,17 @@ impl Run {
         }
         let mut reply = ask_to_run(&command, &mut options)?;
         if let Reply::Confine(folders) = &reply {
-            options.confine = Some(resolve(folders)?);
+            options.confine = Some(as_bytes(resolve(folders)?));
             reply = ask_to_run(&command, &mut options)?;
         }
         match reply {
-            Reply::Seized { read_only, shows_baseline } => {
-                let confine = self.confinement_to(options.confine.unwrap_or_default(), read_only)?;
-                for (name, at_start) in self.wanted_defaults() {
-                    program.envs(env::var_os(name).map(|value| (at_start, value)));
+            Reply::Seized { read_only, shows_baseline, waived } => {
+                let confine = self.confinement_to(options.folders(), read_only)?;
+                for Protection { variable, at_start, .. } in self.wanted_defaults() {
+                    program.envs(env::var_os(variable).map(|value| (at_start, value)));
+                }
+                if !waived.is_empty() || env::var_os(WAIVED).is_some() {
+                    program.env(WAIVED, waived.join(","));
                 }
                 let what = if confine.writable.is_empty() { "entering the job" } else { "confining the job" };
                 roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties).context(what)
@@ -149,25 +173,55 @@ impl Run {
         }
     }
 
-    fn confinement_to(&self, writable: Vec<PathBuf>, mut read_only: Vec<PathBuf>) -> Result<Confinement> {
-        ensure!(!writable.is_empty() || self.read_only.is_empty(), "--read-only is for a job with --confine");
-        read_only.retain(|folder| !writable.is_empty() && expand(folder).exists());
-        read_only.extend_from_slice(&self.read_only);
-        read_only.iter().try_for_each(|given| refuse_links(&expand(given), &writable))?;
-        Ok(Confinement { read_only: resolve(&read_only)?, writable, any_links: self.any_links })
+    /// Where two rules meet, the stricter wins. Only the flag `--confine` opens a folder below one of `--read-only`, or one
+    /// that the site lets all jobs read.
+    fn confinement_to(&self, mut writable: Vec<PathBuf>, mut of_site: Vec<PathBuf>) -> Result<Confinement> {
+        if writable.is_empty() {
+            ensure!(self.read_only.is_empty(), "--read-only is for a job with --confine");
+            return Ok(Confinement::default());
+        }
+        of_site.retain(|folder| expand(folder).exists());
+        let given = [&of_site[..], &self.read_only].concat();
+        given.iter().try_for_each(|given| refuse_links(&expand(given), &writable))?;
+        let (mut read_only, protected) = (resolve(&given)?, resolve(&self.read_only)?);
+        if self.confine.is_empty() {
+            writable.retain(|it| !read_only.contains(it) && !protected.iter().any(|above| it.starts_with(above)));
+        } else {
+            writable.retain(|it| !protected.contains(it));
+            read_only.retain(|it| !writable.contains(it));
+        }
+        ensure!(!writable.is_empty(), "all of the job's folders are read-only; give it one to write in with --confine");
+        let confinement = Confinement { read_only, writable, any_links: self.any_links };
+        for given in &self.read_only {
+            for (link, parent, target) in links_on(&expand(given))? {
+                ensure!(
+                    !confinement.is_writable(&parent),
+                    "the job could replace the link {link:?}, so --read-only cannot protect that path. Name {target:?} instead"
+                );
+            }
+        }
+        confinement.refuse_aliases(&protected)?;
+        Ok(confinement)
     }
 
     /// A command inside a job has that job's options, so it must not ask for others.
     fn stay_in_job(&self, ask_daemon: impl FnOnce() -> Result<Option<Box<RunOptions>>>) -> Result<()> {
         ensure!(
-            self.confine.is_empty() && self.read_only.is_empty() && self.hosts.is_empty(),
+            self.confine.is_empty() && self.read_only.is_empty() && self.hosts.iter().all(|name| name == "all"),
             "inside a job, --confine and --hosts cannot be changed"
         );
-        for (name, at_start) in self.wanted_defaults() {
-            let value = env::var_os(name).filter(|value| !value.is_empty());
+        let value_of = |variable| env::var_os(variable).filter(|value| !value.is_empty());
+        for Protection { variable, at_start, .. } in self.wanted_defaults() {
             ensure!(
-                value.is_none() || value == env::var_os(at_start),
-                "inside a job, ${name} cannot be changed; set it for the outer `roam run`, or unset it here"
+                value_of(variable).is_none() || value_of(variable) == value_of(at_start),
+                "inside a job, ${variable} cannot be changed; set it for the outer `roam run`, or unset it here"
+            );
+        }
+        let waived = env::var(WAIVED).unwrap_or_default();
+        for Protection { setting, variable, waiver, .. } in self.wanted_defaults() {
+            ensure!(
+                value_of(variable).is_some() || !waived.split(',').any(|it| it == setting),
+                "inside a job that has {waiver}, this site's setting `{setting}` cannot be honoured; give {waiver} here too"
             );
         }
         let Some(flag) = self.unmet_by(&RunOptions::default()) else { return Ok(()) };
@@ -199,20 +253,20 @@ impl Run {
     }
 
     /// The user's defaults that the flags do not turn off.
-    fn wanted_defaults(&self) -> impl Iterator<Item = (&str, &str)> {
+    fn wanted_defaults(&self) -> impl Iterator<Item = Protection> {
         let has_all_hosts = self.hosts.iter().any(|name| name == "all");
         [(!self.no_confine).then_some(CONFINE), (!has_all_hosts).then_some(HOSTS)].into_iter().flatten()
     }
 
     fn confinement(&self) -> Result<Option<Vec<PathBuf>>> {
-        match env::var_os(CONFINE.0).filter(|list| !list.is_empty()) {
+        match env::var_os(CONFINE.variable).filter(|list| !list.is_empty()) {
             _ if self.no_confine || !self.confine.is_empty() => resolve(&self.confine).map(Some),
             list => list.map(|list| resolve(&env::split_paths(&list).collect::<Vec<_>>())).transpose(),
         }
     }
 
     fn hosts(&self) -> Result<Vec<String>> {
-        let Some(list) = env::var_os(HOSTS.0).filter(|list| self.hosts.is_empty() && !list.is_empty()) else {
+        let Some(list) = env::var_os(HOSTS.variable).filter(|list| self.hosts.is_empty() && !list.is_empty()) else {
             return Ok(self.hosts.clone());
         };
         let names = list.to_str().unwrap_or_default().split(',').filter(|name| !name.is_empty());
@@ -220,6 +274,18 @@ impl Run {
         ensure!(!names.is_empty(), "$ROAM_HOSTS should be like desk1,desk2 or `all`, not {list:?}");
         Ok(names)
     }
+}
+
+/// Only a process with one thread can be seized or confined, and a preloaded library may have started another. This program
+/// then starts again without those libraries, and leaves them to the command.
+fn shed_threads(program: &mut Command) -> Result<()> {
+    if let Some(libraries) = env::var_os(PRELOAD.1) {
+        program.env(PRELOAD.0, libraries).env_remove(PRELOAD.1);
+    }
+    let Some(libraries) = env::var_os(PRELOAD.0).filter(|_| OneThread::check().is_err()) else { return Ok(()) };
+    let (mut again, mut arguments) = (Command::new(env::current_exe()?), env::args_os());
+    again.arg0(arguments.next().unwrap_or_default()).args(arguments).env_remove(PRELOAD.0).env(PRELOAD.1, libraries);
+    Err(roam_os::inherit::exec(&mut again)).context("starting again without $LD_PRELOAD")
 }
 
 fn ask_to_run(command: &str, options: &mut RunOptions) -> Result<Reply> {
@@ -256,15 +322,20 @@ fn expand(folder: &Path) -> PathBuf {
 /// An earlier job may have put a link in the place of a folder within its own, to be given more the next time.
 fn refuse_links(given: &Path, folders: &[PathBuf]) -> Result<()> {
     let working_folder = env::current_dir()?;
-    let given: PathBuf = working_folder.join(given).components().collect();
-    for (link, parent) in given.ancestors().filter(|path| path.is_symlink()).filter_map(|it| Some((it, it.parent()?))) {
-        let (parent, target) = (parent.canonicalize()?, link.canonicalize()?);
+    for (link, parent, target) in links_on(given)? {
         ensure!(
             folders.iter().chain([&working_folder]).all(|it| target.starts_with(it) || !parent.starts_with(it)),
             "the link {link:?} leads out of the job's folder, and a job may have made it. If it is yours, name {target:?} instead"
         );
     }
     Ok(())
+}
+
+/// Each link on a path, with the real paths of its folder and its target.
+fn links_on(path: &Path) -> Result<Vec<(PathBuf, PathBuf, PathBuf)>> {
+    let path: PathBuf = env::current_dir()?.join(path).components().collect();
+    let links = path.ancestors().filter(|it| it.is_symlink()).filter_map(|it| Some((it, it.parent()?)));
+    links.map(|(link, parent)| Ok((link.into(), parent.canonicalize()?, link.canonicalize()?))).collect()
 }
 
 fn parse_memory(text: &str) -> Result<u64, String> {

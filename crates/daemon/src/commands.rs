@@ -143,8 +143,14 @@ impl Daemon {
         if caller.pid == 0 {
             return Err("the daemon cannot see this process; run it in the daemon's PID namespace".into());
         }
+        let is_home = |node: &NodeId| node.0 == "home" || node == self.node();
         if let Some(keeper) = spawn::keeper_of(caller.pid) {
-            return Ok(Reply::InJob(self.keepers.borrow().options_of(keeper).map(Box::new)));
+            let mut job = self.keepers.borrow().options_of(keeper);
+            // The caller compares them, so home gets the name that it has used.
+            if let Some(job) = job.as_mut().filter(|job| job.on.as_ref().is_some_and(is_home)) {
+                job.on = options.on.filter(is_home).or(job.on.take());
+            }
+            return Ok(Reply::InJob(job.map(Box::new)));
         }
         if caller.uid == 0 && self.settings.root_jobs == Some(false) {
             return Err("a job of root's would give root here to each of its hosts. Run it as a user, or set `root_jobs = true`".into());
@@ -154,14 +160,19 @@ impl Daemon {
             return Ok(Reply::Confine(self.settings.confine.clone()));
         }
         match &mut options.on {
-            Some(node) if node.0 == "home" || node == self.node() => *node = self.node().clone(),
+            Some(node) if is_home(node) => *node = self.node().clone(),
             Some(node) if hosts.as_ref().is_some_and(|hosts| !hosts.contains(node)) => {
                 return Err(format!("{node} is not among the job's hosts"));
             }
             Some(node) => drop(self.find_member(node).await?),
             None => {}
         }
+        let waived = [
+            (!self.settings.confine.is_empty() && !options.is_confined()).then_some("confine"),
+            (!is_all(&self.settings.hosts) && hosts.is_none()).then_some("hosts"),
+        ];
         self.start_job(caller, claim, command, options, hosts).await.map(|()| Reply::Seized {
+            waived: waived.into_iter().flatten().map(String::from).collect(),
             read_only: self.settings.read_only.clone(),
             shows_baseline: self.spec.shown.faults,
         })
@@ -170,7 +181,7 @@ impl Daemon {
     /// `None` stands for all. A name that the user gives must be known, but the settings may name a node that is yet to come.
     async fn choose_hosts(&self, options: &RunOptions) -> Result<Option<BTreeSet<NodeId>>, String> {
         let names = if options.hosts.is_empty() { &self.settings.hosts } else { &options.hosts };
-        if names.is_empty() || names.iter().any(|name| name == "all") {
+        if is_all(names) {
             return Ok(None);
         }
         let mut hosts = BTreeSet::new();
@@ -301,4 +312,8 @@ impl Daemon {
         }
         send_reply(writer, Err("events came faster than they were read, and some were missed".into())).await
     }
+}
+
+fn is_all(hosts: &[String]) -> bool {
+    hosts.is_empty() || hosts.iter().any(|name| name == "all")
 }

@@ -1,6 +1,7 @@
 //! What a daemon says to the keepers, runners and commands on its own node, and they to it.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -37,8 +38,8 @@ pub struct RunOptions {
     pub looks_ahead: bool,
     /// `None` leaves it to the site.
     pub recover: Option<bool>,
-    /// The folders to which it is confined, if there are any. `None` leaves it to the site.
-    pub confine: Option<Vec<PathBuf>>,
+    /// The folders to which it is confined, if there are any. `None` leaves it to the site. A `PathBuf` could be sent only as UTF-8.
+    pub confine: Option<Vec<OsString>>,
     /// A confined job may make links that lead anywhere.
     pub any_links: bool,
     /// Names of nodes and groups, or `all`. With none, it is left to the site.
@@ -53,6 +54,10 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
+    pub fn folders(&self) -> Vec<PathBuf> {
+        self.confine.iter().flatten().map(PathBuf::from).collect()
+    }
+
     pub fn is_confined(&self) -> bool {
         self.confine.as_ref().is_some_and(|folders| !folders.is_empty())
     }
@@ -206,6 +211,8 @@ pub enum Reply {
         /// The folders that the site lets every confined job read.
         read_only: Vec<PathBuf>,
         shows_baseline: bool,
+        /// Which of the site's settings `confine` and `hosts` the job has turned off.
+        waived: Vec<String>,
     },
     /// The site confines jobs to these folders by default. The sender of `Run` is to prepare for that, and ask again.
     Confine(Vec<PathBuf>),

@@ -19,7 +19,13 @@ pub fn check_first(Pid(pid): Pid, uid: u32) -> anyhow::Result<()> {
     let uids = uids(&status);
     ensure!(uids.get(1) == Some(&uid), "process {pid} is not of the user who asked");
     // The kernel lets set-uid programs take effect under a tracer that is root. This flag is inherited, and for good.
-    let is_bound = status.number("NoNewPrivs", 10) == 1 && status.number("Threads", 10) == 1;
+    let is_bound = status.number("NoNewPrivs", 10) == 1;
+    // But it is each thread's own.
+    let is_alone = status.number("Threads", 10) == 1;
+    ensure!(
+        uid == ROOT || is_alone,
+        "process {pid} has other threads, which could gain privileges; does /etc/ld.so.preload start them?"
+    );
     ensure!(uid == ROOT || is_bound && uids == [uid; 4], "process {pid} has privileges, or could gain them");
     Ok(())
 }

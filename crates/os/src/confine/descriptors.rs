@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, seek, tell};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
 
 use super::terminal::{self, Seat};
@@ -105,16 +105,30 @@ pub fn relay_terminals(all: &[Inherited], ties: &OwnedFd) -> io::Result<Terminal
     Ok(terminals)
 }
 
-/// `open_read_only` opens a path on a read-only mount. A file that has no path is copied.
-pub fn protect_inputs(all: &[Inherited], open_read_only: impl Fn(&Path) -> io::Result<File>) -> io::Result<()> {
-    for input in all.iter().filter(|it| it.status.is_file() && it.is_input()) {
+/// Replaces the inputs that the job could not write to anyway. `open_read_only` opens a path on a read-only mount. A file that
+/// has no path is copied.
+pub fn protect_inputs(
+    all: &[Inherited],
+    is_writable: impl Fn(&Path) -> bool,
+    open_read_only: impl Fn(&Path) -> io::Result<File>,
+) -> io::Result<()> {
+    let is_given = |input: &Inherited| {
+        all.iter().any(|other| !other.is_input() && input.is_same(&other.status))
+            || is_writable(&input.path) && fs::symlink_metadata(&input.path).is_ok_and(|it| input.is_same(&it))
+    };
+    let mut inputs = Vec::from_iter(all.iter().filter(|it| it.status.is_file() && it.is_input() && !is_given(it)));
+    // All are looked at first, since closing any descriptor of a file gives up the process's record locks on it.
+    inputs.iter().try_for_each(|input| input.refuse_lock())?;
+    while let Some(&input) = inputs.first() {
         let again = if input.is_named_file() { open_read_only(&input.path) } else { input.copy() };
         let again = again.map_err(super::step(&format!("opening its input {} anew", input.path.display())))?;
         if input.is_named_file() && !input.is_same(&again.metadata()?) {
             return Err(input.refusal("file"));
         }
         seek(&again, SeekFrom::Start(tell(input.descriptor)?))?;
-        input.replace(again)?;
+        fcntl_setfl(&again, input.flags)?;
+        let duplicates = Vec::from_iter(inputs.extract_if(.., |other| input.shares_opening(other)));
+        duplicates.into_iter().try_for_each(|it| it.replace(&again))?;
     }
     Ok(())
 }
@@ -136,7 +150,33 @@ impl Inherited {
         io::Error::other(format!("it would inherit the open {what} {}", self.path.display()))
     }
 
+    /// As after `dup`.
+    fn shares_opening(&self, other: &Self) -> bool {
+        const F_DUPFD_QUERY: i32 = 1027;
+        let (own, other) = (self.descriptor.as_raw_fd(), other.descriptor.as_raw_fd());
+        // SAFETY: it takes a number, and changes nothing.
+        own == other || unsafe { libc::fcntl(own, F_DUPFD_QUERY, other) } == 1
+    }
+
+    /// A lock belongs to the caller's opening of the file, and Linux has no way to hand it to another.
+    fn refuse_lock(&self) -> io::Result<()> {
+        let facts = fs::read_to_string(format!("/proc/self/fdinfo/{}", self.descriptor.as_raw_fd()))?;
+        if !facts.lines().any(|line| line.starts_with("lock:")) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "it would lose the lock on {:?}, since it may not write to that file. Keep the file in the job's folders, \
+             open it for writing, or hold the lock outside the job, as `flock -o` does",
+            self.path
+        )))
+    }
+
     fn copy(&self) -> io::Result<File> {
+        if has_writer(reopen(self.descriptor, OFlags::RDONLY)?) {
+            return Err(io::Error::other(
+                "it is still open for writing elsewhere. Give it a name, or pass it through a pipe",
+            ));
+        }
         let nameless = libc::O_TMPFILE | libc::O_EXCL;
         let mut copy = File::options().write(true).mode(0o600).custom_flags(nameless).open(std::env::temp_dir())?;
         io::copy(&mut reopen(self.descriptor, OFlags::RDONLY)?, &mut copy)?;
@@ -147,4 +187,11 @@ impl Inherited {
         // SAFETY: nothing in this process owns the inherited descriptor, which stays open.
         crate::check(unsafe { libc::dup2(by.as_fd().as_raw_fd(), self.descriptor.as_raw_fd()) }.into()).map(drop)
     }
+}
+
+/// Linux then refuses a lease. One that it grants ends with `file`.
+fn has_writer(file: File) -> bool {
+    // SAFETY: it takes a number.
+    let lease = crate::check(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) }.into());
+    lease.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }

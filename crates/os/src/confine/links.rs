@@ -104,8 +104,8 @@ pub enum Verdict {
         from: Entry,
         to: Entry,
     },
-    /// In another folder its target would be another. Programs then make the link anew, as between file systems.
-    OtherFolder,
+    /// The kernel must not be left to find this out: if the name has come or gone by then, Landlock refuses the call.
+    Fails(Errno),
     Harmful,
 }
 
@@ -125,30 +125,38 @@ impl Name {
     /// Judges a link of this name. An error leaves the call to the kernel.
     pub fn judge_link(self, target: PathBuf, private: &[&str]) -> io::Result<Verdict> {
         let link = self.find(private)?;
-        if fs::statat(&link.folder, &link.name, AtFlags::SYMLINK_NOFOLLOW).err() != Some(Errno::NOENT) {
-            return Err(Errno::EXIST.into());
-        }
-        Ok(if self.is_harmless(&link, target.clone()) { Verdict::Make { target, link } } else { Verdict::Harmful })
+        Ok(match fs::statat(&link.folder, &link.name, AtFlags::SYMLINK_NOFOLLOW) {
+            _ if target.as_os_str().is_empty() => Verdict::Fails(Errno::NOENT),
+            Ok(_) => Verdict::Fails(Errno::EXIST),
+            Err(Errno::NOENT) if self.is_harmless(&link, target.clone()) => Verdict::Make { target, link },
+            Err(Errno::NOENT) => Verdict::Harmful,
+            Err(error) => Verdict::Fails(error),
+        })
     }
 
-    /// Fails unless this names a link.
+    /// Fails if this names anything but a link.
     pub fn judge_rename(self, to: Self, private: &[&str]) -> io::Result<Verdict> {
         let from = self.find(private)?;
-        let (target, to) = (read_link(&from.folder, &from.name)?, to.find(&[])?);
+        let target = match read_link(&from.folder, &from.name) {
+            Err(Errno::NOENT) if may_rename(&from, &to.find(&[])?)? => return Ok(Verdict::Fails(Errno::NOENT)),
+            target => target?,
+        };
+        let to = to.find(&[])?;
         Ok(match self.is_harmless(&from, target) {
             true if identity(&from.folder)? == identity(&to.folder)? => Verdict::Rename { from, to },
-            true => Verdict::OtherFolder,
+            // In another folder its target would be another. Programs then make the link anew, as between file systems.
+            true => Verdict::Fails(Errno::XDEV),
             false => Verdict::Harmful,
         })
     }
 
-    /// Fails within the `private` folders.
+    /// Fails within the `private` folders, and with ESTALE if a folder above the start has been renamed since `new`.
     fn find(&self, private: &[&str]) -> io::Result<Entry> {
         let name = self.path.as_os_str().as_bytes().rsplit(|byte| *byte == b'/').next().map(OsStr::from_bytes);
         let name = name.filter(|name| self.path.file_name() == Some(name)).ok_or(Errno::INVAL)?;
         let mut folder = self.path.parent().ok_or(Errno::INVAL)?.to_owned();
         if let Some((start, path)) = &self.start {
-            if identity(self.open(path)?)? != identity(start)? {
+            if self.open(path).and_then(identity).ok() != Some(identity(start)?) {
                 return Err(Errno::STALE.into());
             }
             folder = path.join(folder);
@@ -166,7 +174,13 @@ impl Name {
     }
 
     fn is_harmless(&self, link: &Entry, mut target: PathBuf) -> bool {
-        for _ in 0..LONGEST_CHAIN {
+        let mut met = Vec::new();
+        while met.len() < LONGEST_CHAIN {
+            // A circle leads nowhere.
+            if met.contains(&target) {
+                return true;
+            }
+            met.push(target.clone());
             let steps: Vec<_> = target.components().filter(|step| *step != Component::CurDir).collect();
             target = match steps[..] {
                 [Component::Normal(neighbour)] => match read_link(&link.folder, neighbour) {
@@ -204,10 +218,17 @@ impl Verdict {
             Self::Rename { from, to } if flags & !libc::RENAME_NOREPLACE == 0 => {
                 fs::renameat_with(&from.folder, &from.name, &to.folder, &to.name, RenameFlags::from_bits_retain(flags))
             }
-            Self::OtherFolder => Err(Errno::XDEV),
+            Self::Fails(errno) => Err(*errno),
             _ => Err(Errno::ACCESS),
         }?)
     }
+}
+
+/// Whether a rename gets as far as looking for its file: both folders are on one mount, which is writable.
+fn may_rename(from: &Entry, to: &Entry) -> io::Result<bool> {
+    let mount =
+        |it: &Entry| fs::statx(&it.folder, "", AtFlags::EMPTY_PATH, fs::StatxFlags::MNT_ID).map(|it| it.stx_mnt_id);
+    Ok(mount(from)? == mount(to)? && !fs::fstatvfs(&from.folder)?.f_flag.contains(fs::StatVfsMountFlags::RDONLY))
 }
 
 /// A link under `/proc` would lead to something of the keeper's.

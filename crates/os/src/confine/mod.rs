@@ -4,6 +4,7 @@
 //! files would let `chmod` and named sockets through. So the process gets a root of its own, in which nothing else exists.
 //! Landlock closes what has no path: abstract sockets, and signalling or tracing other processes.
 
+mod aliases;
 mod cursor;
 mod descriptors;
 mod escapes;
@@ -11,6 +12,7 @@ mod foreground;
 mod landlock;
 pub mod links;
 mod pipe;
+mod public;
 mod relay;
 mod screen;
 mod terminal;
@@ -21,7 +23,7 @@ use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, OFlags};
@@ -35,6 +37,7 @@ use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets
 pub use self::foreground::Turn;
 pub use self::pipe::{seal as seal_pipe, shared_inputs as shared_input_pipes};
 pub use self::relay::{Relays, ties};
+use crate::task::{path_of, reopen};
 
 /// Readable, where they exist. None of them should hold a socket, or anything of a user's.
 const SYSTEM: [&str; 11] =
@@ -61,6 +64,31 @@ pub struct Confinement {
     pub any_links: bool,
 }
 
+impl Confinement {
+    /// The nearest folder above it decides. One that is in both lists is read-only.
+    pub fn is_writable(&self, path: &Path) -> bool {
+        let is_among = |folders: &[PathBuf], path: &Path| folders.iter().any(|it| it == path);
+        path.ancestors().take_while(|it| !is_among(&self.read_only, it)).any(|it| is_among(&self.writable, it))
+    }
+
+    /// Fails if the job could reach what is in these read-only folders under another name.
+    pub fn refuse_aliases(&self, protected: &[PathBuf]) -> io::Result<()> {
+        aliases::refuse(protected, &self.writable, |path| self.is_writable(path))
+    }
+
+    /// The mounts that give the job one of its folders, the lowest first.
+    ///
+    /// By renaming a folder above a read-only one, the job could put files of its own on that path. Linux renames no folder
+    /// that has something mounted on it, even out of sight. So those folders are stacked beneath the read-only one. In their
+    /// own places they would make a rename into or out of them fail with EXDEV.
+    fn parts_for(&self, folder: &Path) -> io::Result<Vec<Part>> {
+        let is_writable = self.is_writable(folder);
+        let must_stay = |above: &&Path| !is_writable && above.parent().is_some_and(|it| self.is_writable(it));
+        let stack = folder.ancestors().skip(1).filter(must_stay).chain([folder]);
+        stack.map(|it| Ok(Part { path: folder.into(), ..Part::copy(it, is_writable)? })).collect()
+    }
+}
+
 /// A copy of a part of the present tree, and the path that it is to have in the new one.
 struct Part {
     path: PathBuf,
@@ -70,8 +98,9 @@ struct Part {
 
 /// For a process with one thread. The keeper has the other end of `ties`, as [`Relays`], and has sealed the
 /// [`shared_input_pipes`].
-pub fn confine(Confinement { writable, read_only, any_links }: &Confinement, ties: OwnedFd) -> io::Result<()> {
-    // Each comes after those above it. One that is in both lists is writable.
+pub fn confine(confinement: &Confinement, ties: OwnedFd) -> io::Result<()> {
+    let Confinement { writable, read_only, any_links } = confinement;
+    // Each comes after those above it.
     let folders = &Vec::from_iter(writable.iter().chain(read_only).cloned().collect::<BTreeSet<_>>());
     let inherited = descriptors::list()?;
     let named_pipes = pipe::named_inputs(&inherited);
@@ -81,31 +110,30 @@ pub fn confine(Confinement { writable, read_only, any_links }: &Confinement, tie
     if is_in_own_folder(&working_folder, folders) {
         return Err(io::Error::other(NO_WORKING_FOLDER));
     }
-    let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
     descriptors::refuse_links(&inherited, writable)?;
     if !any_links {
         links::refuse_movable(writable)?;
     }
     let terminals = descriptors::relay_terminals(&inherited, &ties).map_err(step("making a terminal of its own"))?;
     enter_namespaces().map_err(step("making a user namespace"))?;
-    descriptors::protect_inputs(&inherited, |path| crate::task::reopen(Part::copy(path, false)?.tree, OFlags::RDONLY))?;
+    let open_read_only = |path: &Path| reopen(Part::copy(path, false)?.tree, OFlags::RDONLY);
+    descriptors::protect_inputs(&inherited, |path| confinement.is_writable(path), open_read_only)?;
 
     let (mut links, mut parts) = (Vec::from(LINKS.map(|(path, to)| (path, PathBuf::from(to)))), Vec::new());
     for path in SYSTEM.into_iter().chain(DEVICES).filter(|path| Path::new(path).exists()) {
         match fs::read_link(path) {
             Ok(target) => links.push((path, target)),
+            Err(_) if path == "/etc" && geteuid().is_root() => {
+                parts.push(Part::public_copy(path).map_err(step("copying what is public in /etc"))?);
+            }
             Err(_) => parts.push(Part::copy(path, false)?),
         }
     }
     // Writing there asks only for the same user, also in the folders of processes outside the job.
     parts.push(Part::copy("/proc", false)?);
     parts.extend(resolver.map(|path| Part::copy(path, false)).transpose()?);
-    for path in secrets {
-        let cover = if path.is_dir() { Part::empty_folder() } else { Part::copy("/dev/null", false) };
-        parts.push(Part { path, ..cover? });
-    }
     for folder in folders {
-        parts.push(Part::copy(folder, writable.contains(folder))?);
+        parts.extend(confinement.parts_for(folder)?);
     }
     // The real `/dev/tty` would open the user's terminal. Under the second name, `ttyname` finds the job's own.
     let controlling = terminals.controlling.unwrap_or("/dev/tty".into());
@@ -129,21 +157,6 @@ pub fn confine(Confinement { writable, read_only, any_links }: &Confinement, tie
 /// Whether what the job wrote at this path would go with it.
 fn is_in_own_folder(path: &Path, folders: &[PathBuf]) -> bool {
     OWN_FOLDERS.iter().any(|own| path.starts_with(own)) && !folders.iter().any(|folder| path.starts_with(folder))
-}
-
-/// What root may read there only as its owner: this node's keys, for one.
-fn closed_to_others(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut closed = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let (path, status) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
-        let needed = if status.is_dir() { 0o005 } else { 0o004 };
-        if status.mode() & needed != needed {
-            closed.push(path);
-        } else if status.is_dir() {
-            closed.extend(closed_to_others(&path)?);
-        }
-    }
-    Ok(closed)
 }
 
 fn enter_namespaces() -> io::Result<()> {
@@ -192,11 +205,14 @@ impl Part {
         Ok(Self { path: path.into(), tree, is_folder })
     }
 
-    fn empty_folder() -> io::Result<Self> {
+    fn public_copy(folder: &str) -> io::Result<Self> {
         let kind = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        mount::fsconfig_set_string(&kind, "mode", "755")?;
         mount::fsconfig_create(&kind)?;
-        let tree = mount::fsmount(&kind, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
-        Ok(Self { path: PathBuf::new(), tree, is_folder: true })
+        let tree = mount::fsmount(&kind, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOSUID)?;
+        public::copy_folder(folder.as_ref(), path_of(&tree).as_ref())?;
+        set_attributes(&tree, libc::MOUNT_ATTR_RDONLY, 0)?;
+        Ok(Self { path: folder.into(), tree, is_folder: true })
     }
 
     fn attach(&self) -> io::Result<()> {

@@ -16,6 +16,8 @@ use roam_protocol::Pid;
 use crate::process::Process;
 
 const HERE: u64 = libc::AT_FDCWD as u64;
+/// A look begins again if a folder above was renamed during it. A folder that has been removed always seems so.
+const MOST_TRIES: u32 = 40;
 const REFUSAL: &str =
     "was refused a link that could lead you out of its folders. If you trust its hosts, add --any-links.";
 
@@ -40,7 +42,7 @@ impl Process {
             _ => return Ok(()),
         };
         let tracee = self.thread(tid)?.tracee.clone();
-        let answer = async {
+        let answer = async || -> io::Result<_> {
             let (task, old, new) = (tracee.task()?, path_at(&tracee, old).await?, path_at(&tracee, new).await?);
             // Those of a namespace that it has made would be real in the keeper.
             if Fields::of(tid.0, "status")?.number("CapEff", 16) != 0 {
@@ -49,7 +51,7 @@ impl Process {
             let (rights, new) = (FileCredentials::of(tid.0)?, Name::new(&task, folder as i32, new)?);
             let renamed = old_folder.map(|folder| Name::new(&task, folder as i32, old.clone())).transpose()?;
             let (server, same_rights) = (job.files.servers.of(new.device()?), rights.clone());
-            let private = private_folders(job.spec.options.confine.as_deref().unwrap_or_default());
+            let private = private_folders(&job.spec.options.folders());
             let judge = move || match renamed {
                 Some(renamed) => renamed.judge_rename(new, &private),
                 None => new.judge_link(old, &private),
@@ -60,7 +62,14 @@ impl Process {
             }
             server.run(move || rights.exercise(|| verdict.carry_out(flags))).await
         };
-        let Ok(outcome) = answer.await else { return Ok(()) };
+        let mut tries = 1..MOST_TRIES;
+        let outcome = loop {
+            match answer().await {
+                Ok(outcome) => break outcome,
+                Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle && tries.next().is_some() => {}
+                Err(_) => return Ok(()),
+            }
+        };
         let errno = outcome.err().map_or(0, |error| error.raw_os_error().unwrap_or(libc::EIO));
         tracee.set_registers(Registers { rax: -i64::from(errno) as u64, ..registers.outside_call() })
     }
