@@ -39,6 +39,7 @@ pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Re
             clear_tid: results.words::<1>(clear)[0],
             rseq: thread.rseq()?,
             wait: None,
+            is_repeating: false,
             awaits_timer_signal: false,
             failed_frame: None,
             usage: Default::default(),

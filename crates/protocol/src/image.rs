@@ -192,6 +192,8 @@ pub struct ThreadImage {
     pub rseq: Option<[u64; 3]>,
     /// Set if the call that was wound back is a futex wait, which a signal handler must still interrupt.
     pub wait: Option<Wait>,
+    /// Home may have done a part of the call that was wound back, so no host may answer that.
+    pub is_repeating: bool,
     /// Home has a CPU timer's signal, which the thread must take before its next instruction.
     pub awaits_timer_signal: bool,
     pub failed_frame: Option<FailedFrame>,

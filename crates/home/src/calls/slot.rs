@@ -23,7 +23,9 @@ use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
 use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
-use crate::trace::interrupted::{Entry, Interrupted, SavedCall};
+use crate::trace::call_name::WrongCall;
+use crate::trace::interrupted::{Entry, Interrupted};
+use crate::trace::saved_call::SavedCall;
 
 /// Scratch memory starts with a stack.
 const STACK_BYTES: u64 = 32 << 10;
@@ -145,6 +147,12 @@ impl Slot {
     pub fn drop_call(&mut self) {
         (self.posted, self.waiting, self.room) = (None, None, None);
         self.stop_awaiting_repeat();
+    }
+
+    /// Its body thread asks for something that is no call, so it is not going to repeat one.
+    pub fn expect_no_repeat(&mut self) -> Result<(), WrongCall> {
+        self.stop_awaiting_repeat();
+        self.saved_call.take().map_or(Ok(()), |saved| saved.interrupted.forsake(None))
     }
 
     /// A call has been withdrawn before it could begin.

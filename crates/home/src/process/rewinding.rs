@@ -23,7 +23,7 @@ use crate::recovery::Log;
 use crate::recovery::descriptors::{self, Descriptors, SharedChannels};
 use crate::recovery::effects::{NUDGE, Origin, ThreadOrigin, is_nudge};
 use crate::recovery::jvm_counters::JvmCounters;
-use crate::trace::interrupted::SavedCall;
+use crate::trace::saved_call::SavedCall;
 
 impl Process {
     /// For a process that is frozen in this image, and shares the positions of `unshared` with no other. One thread cannot race.
@@ -110,7 +110,7 @@ impl Process {
                 self.end_younger_thread(tid).await?;
                 continue;
             };
-            slot.saved_call = then.call.map(|call| SavedCall::take(call, &thread.tracee)).transpose()?;
+            slot.saved_call = then.call.map(SavedCall::without_outputs);
             thread.entry = then.entry;
             thread.tracee.set_mask(then.mask)?;
             put_nudge_back(&thread.tracee, thread.group, then.is_nudge_pending).await?;

@@ -17,6 +17,7 @@ use roam_stub::code;
 use super::at_exit::Owed;
 use super::kills::Kill;
 use crate::calls::slot::Slot;
+use crate::trace::call_name::{CallName, WrongCall};
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::kept_file::KeptFile;
 use crate::trace::leaving::Leaving;
@@ -249,6 +250,23 @@ impl Thread {
         Ok(())
     }
 
+    /// For a thread that is entering a call, or the rest of one. It takes no signal until it is back inside.
+    pub fn park_before_call(&mut self) -> io::Result<()> {
+        let (entering, resumed) = (self.tracee.registers()?, self.resumed.take());
+        let rest = resumed.as_ref().map_or(Interrupted::unbegun(CallName::inside(&entering)), |resumed| resumed.rest);
+        resumed.map_or(Ok(()), |resumed| resumed.leave(&self.tracee))?;
+        let mut registers = entering.before_call(rest.call.nr);
+        registers.set_args(rest.call.args);
+        (self.state, self.interrupted) = (State::Parked, Some(rest));
+        self.tracee.set_registers(registers)
+    }
+
+    /// For a stopped thread that is to go on with anything but the rest of a call. If it has one, it stays parked.
+    pub fn forsake_call(&mut self) -> Result<(), WrongCall> {
+        let forsaken = self.interrupted.map_or(Ok(()), |interrupted| interrupted.forsake(None));
+        forsaken.map(|()| self.interrupted = None).inspect_err(|_| self.state = State::Parked)
+    }
+
     /// For a deputy thread that may have been given a call.
     pub fn note_posted_call(&mut self) {
         if let Some(entry) = self.slot.as_mut().and_then(|slot| slot.posted.as_mut()?.entry.take()) {
@@ -287,7 +305,7 @@ impl Thread {
     pub fn widen_wait(&mut self) -> io::Result<()> {
         match &self.resumed {
             Some(resumed) if resumed.wider_mask.is_some() || resumed.call() != self.entered_call()? => Ok(()),
-            _ => self.enter_rest_of_call(Interrupted::default()),
+            _ => self.enter_rest_of_call(Interrupted::unbegun(CallName::inside(&self.tracee.registers()?))),
         }
     }
 

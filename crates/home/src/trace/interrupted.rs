@@ -15,6 +15,7 @@ use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
 use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::Tracee;
 
+use super::call_name::{CallName, WrongCall};
 use super::kept_file::{KeptFile, Relay};
 use super::spare_memory::Borrowed;
 use super::transfer::{PlainTransfer, Transfer};
@@ -25,8 +26,10 @@ const NS_PER_MS: u64 = 1_000_000;
 const NS_PER_US: u64 = 1_000;
 const TIMESPEC_LEN: usize = size_of::<libc::timespec>();
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Interrupted {
+    /// As the thread that has this note makes it.
+    pub call: CallName,
     pub deadline_ns: Option<u64>,
     /// Bytes or messages already transferred.
     pub done: u64,
@@ -131,10 +134,9 @@ impl Entry {
 
 /// A call that is running with changed arguments.
 pub struct Resumed {
-    nr: u64,
-    args: [u64; 6],
-    pub done: u64,
-    /// How much of that its result will count once more.
+    /// What was left of the call as this go began.
+    pub rest: Interrupted,
+    /// How much of what was done its result will count once more.
     redone: u64,
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
@@ -212,9 +214,28 @@ fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
 }
 
 impl Interrupted {
+    /// For a call that the thread has to enter before it takes a signal.
+    pub fn unbegun(call: CallName) -> Self {
+        Self { call, deadline_ns: None, done: 0, expiry_ns: None, descriptor: None, plain: None, whole: None }
+    }
+
+    /// The note for the call that its thread is about to make.
+    pub fn confirm(self, call: CallName) -> Result<Self, WrongCall> {
+        if call == self.call { Ok(self) } else { self.forsake(Some(call)).map(|()| Self::unbegun(call)) }
+    }
+
+    /// Its thread does something else instead. That is right only if the call has left nothing to remember.
+    pub fn forsake(&self, made: Option<CallName>) -> Result<(), WrongCall> {
+        match (self.done, self.deadline_ns, self.expiry_ns) {
+            (0, None, None) => Ok(()),
+            _ => Err(WrongCall { noted: self.call.nr, made: made.map(|call| call.nr) }),
+        }
+    }
+
     /// For a call that has transferred nothing, and has no timeout.
     pub fn at_start(nr: u64, args: &[u64; 6]) -> Self {
-        Self { descriptor: waits::descriptor(nr, args), plain: PlainTransfer::of(nr, args), ..Self::default() }
+        let unbegun = Self::unbegun(CallName::new(nr, *args));
+        Self { descriptor: waits::descriptor(nr, args), plain: PlainTransfer::of(nr, args), ..unbegun }
     }
 
     /// The call that a stopped thread has been taken out of, if any. `file` is the one that is kept for it.
@@ -222,7 +243,7 @@ impl Interrupted {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
         let transfer = Transfer::new(thread, nr, args);
         let (file, plain) = (file.filter(|file| file.is_for(transfer)), transfer.plain());
-        let descriptor = waits::descriptor(nr, &args);
+        let (call, descriptor) = (CallName::new(nr, args), waits::descriptor(nr, &args));
         let expiry_ns =
             |done| Some(entry.began_ns.filter(|_| file.is_none())?.saturating_add(transfer.timeout_ns(done)?));
         let whole = entry.whole.filter(|whole| whole.has_met_sigcont(thread, registers));
@@ -235,6 +256,7 @@ impl Interrupted {
             // A 32-bit program's numbers mean other calls.
             let whole = whole.filter(|whole| whole.is_short(thread, done));
             return (registers.is_64_bit() && (whole.is_some() || is_short())).then(|| Self {
+                call,
                 deadline_ns: whole.and(entry.deadline_ns),
                 whole,
                 done,
@@ -253,7 +275,7 @@ impl Interrupted {
                 Form::Millis | Form::Timespec | Form::PerMessage | Form::RingOptions => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { deadline_ns, done: 0, expiry_ns: expiry_ns(0), descriptor, plain, whole }
+            Self { call, deadline_ns, done: 0, expiry_ns: expiry_ns(0), descriptor, plain, whole }
         })
     }
 
@@ -279,9 +301,7 @@ impl Interrupted {
         let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
         let (length, wider_mask) = (None, None);
         let mut resumed = Resumed {
-            nr,
-            args,
-            done,
+            rest: self,
             redone: 0,
             expiry_ns,
             is_expired: false,
@@ -353,7 +373,7 @@ fn hide_in_call(
 
 impl Resumed {
     pub fn call(&self) -> (u64, [u64; 6]) {
-        (self.nr, self.args)
+        (self.rest.call.nr, self.rest.call.args)
     }
 
     /// For a thread that is leaving the call. If the keeper has made that in its place, this gives it the result.
@@ -361,73 +381,54 @@ impl Resumed {
     pub fn finish_relay(&mut self, thread: &Tracee, raise_sigpipe: impl FnOnce() -> io::Result<()>) -> io::Result<u64> {
         let Some(relay) = self.relay.take() else { return Ok(0) };
         let (is_write, result) = (relay.is_write(), relay.finish(thread, raise_sigpipe)?);
-        thread.set_registers(Registers { orig_rax: self.nr, rax: result as u64, ..thread.registers()? })?;
+        thread.set_registers(Registers { orig_rax: self.rest.call.nr, rax: result as u64, ..thread.registers()? })?;
         Ok(if is_write { result.max(0) as u64 } else { 0 })
     }
 
     /// For a thread that is leaving the call. A terminal's timeout starts again with each byte.
     pub fn has_restarted_timeout(&self, thread: &Tracee) -> io::Result<bool> {
-        Ok(self.done > 0 && thread.registers()?.result() > 0 && Transfer::new(thread, self.nr, self.args).is_raw_read())
+        let (nr, args) = self.call();
+        Ok(self.rest.done > 0 && thread.registers()?.result() > 0 && Transfer::new(thread, nr, args).is_raw_read())
     }
 
     /// Shows the thread that is leaving the call its own arguments, and the whole result.
     pub fn leave(self, thread: &Tracee) -> io::Result<()> {
         let mut registers = thread.registers()?;
-        let result = registers.result();
-        if registers.call().is_none() || self.done == 0 && registers.orig_rax != self.nr {
+        let ((nr, args), done, result) = (self.call(), self.rest.done, registers.result());
+        if registers.call().is_none() || done == 0 && registers.orig_rax != nr {
             return Ok(());
         }
-        registers.orig_rax = self.nr;
-        registers.set_args(self.args);
-        if self.done > 0 {
-            registers.rax = self.done + (result.max(0) as u64).saturating_sub(self.redone);
+        registers.orig_rax = nr;
+        registers.set_args(args);
+        if done > 0 {
+            registers.rax = done + (result.max(0) as u64).saturating_sub(self.redone);
         }
         if let Some(address) = self.length.filter(|_| result > 0) {
             let [sent] = thread.read_words(address).unwrap_or_default();
             thread.write_some(address, &(sent as u32).wrapping_add(result as u32).to_ne_bytes());
-            registers.rax = self.done;
+            registers.rax = done;
         }
         self.borrowed.give_back(thread);
         if result <= 0 {
             self.provisional.give_back(thread);
         }
         // Later stops must not take such a transfer up again.
-        let has_ended = self.done > 0 && result <= 0 && !is_restart(result) && result != EINTR;
+        let has_ended = done > 0 && result <= 0 && !is_restart(result) && result != EINTR;
         thread.set_registers(if has_ended { registers.outside_call() } else { registers })
     }
 }
 
-/// An interrupted call on its way between a process and its deputy, who make the same call with different buffers.
-pub struct SavedCall {
-    pub interrupted: Interrupted,
-    /// What the call has written so far.
-    received: Vec<Vec<u8>>,
-    /// It is no move that has interrupted it, but the end of what home had kept of a write.
-    pub is_cut_write: bool,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl SavedCall {
-    /// From a thread that is wound back to before the call.
-    pub fn take(interrupted: Interrupted, thread: &Tracee) -> io::Result<Self> {
-        if interrupted.whole.is_some() && interrupted.done > 0 {
-            return Err(io::Error::other("it is in a call that has to end at home"));
+    #[test]
+    fn what_one_call_has_done_never_counts_for_another() {
+        let [read, write] = [libc::SYS_read, libc::SYS_write].map(|nr| CallName::new(nr as u64, [3, 4096, 9, 0, 0, 0]));
+        let unbegun = Interrupted::unbegun(read);
+        assert_eq!(unbegun.confirm(write).unwrap().call, write);
+        for begun in [Interrupted { done: 1, ..unbegun }, Interrupted { deadline_ns: Some(1), ..unbegun }] {
+            assert!(begun.confirm(read).is_ok() && begun.confirm(write).is_err() && begun.forsake(None).is_err());
         }
-        let registers = thread.registers()?;
-        Ok(Self {
-            interrupted,
-            received: Transfer::new(thread, registers.rax, registers.args()).received(interrupted.done)?,
-            is_cut_write: false,
-        })
-    }
-
-    pub fn of_cut_write(done: u64) -> Self {
-        Self { interrupted: Interrupted { done, ..Interrupted::default() }, received: Vec::new(), is_cut_write: true }
-    }
-
-    /// To a thread that is about to make the call.
-    pub fn give(self, thread: &Tracee) -> io::Result<Interrupted> {
-        let registers = thread.registers()?;
-        Transfer::new(thread, registers.rax, registers.args()).take_over(self.interrupted.done, &self.received);
-        Ok(self.interrupted)
     }
 }

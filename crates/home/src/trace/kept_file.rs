@@ -11,11 +11,13 @@ use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use roam_abi::cpu::PAGE;
 use roam_abi::errno::ERESTARTSYS;
 use roam_os::locked::Locked;
 use roam_os::task;
 use roam_os::tracee::{Tracee, gone};
 use roam_protocol::Pid;
+use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::net::sockopt::{self, Timeout};
@@ -167,7 +169,16 @@ impl KeptFile {
 
     /// For a thread that is stopped. Returns what its read would have.
     fn read_into(&self, thread: &Tracee, pieces: &[(u64, u64)]) -> i64 {
-        let bytes = match self.read_at_once(pieces.iter().map(|(_, len)| *len as usize).sum()) {
+        let (mut most, room) = (pieces.iter().map(|(_, len)| len).sum(), writable_bytes(thread, pieces));
+        // Linux leaves in the file the piece that it could not store.
+        if room < most {
+            let at_hand = rustix::io::ioctl_fionread(&*self.file).unwrap_or(0);
+            most = if at_hand > room { room / PAGE * PAGE } else { room };
+            if most == 0 {
+                return if at_hand > 0 { -i64::from(libc::EFAULT) } else { self.result_without_bytes() };
+            }
+        }
+        let bytes = match self.read_at_once(most as usize) {
             Ok(bytes) => bytes,
             Err(error) => {
                 let errno = Errno::from_io_error(&error).unwrap_or(Errno::IO);
@@ -185,6 +196,18 @@ impl KeptFile {
             part.is_empty() || thread.write(start, part).is_ok()
         });
         if is_stored { bytes.len() as i64 } else { -i64::from(libc::EFAULT) }
+    }
+
+    /// Of a read that has no room, and has found nothing.
+    fn result_without_bytes(&self) -> i64 {
+        let mut polled = [PollFd::new(&*self.file, PollFlags::RDHUP)];
+        let is_over = rustix::event::poll(&mut polled, Some(&Default::default())) == Ok(1)
+            && rustix::io::ioctl_fionread(&*self.file) == Ok(0);
+        match is_over.then(|| sockopt::socket_error(&*self.file)) {
+            None => -ERESTARTSYS,
+            Some(Ok(Err(errno))) => -i64::from(errno.raw_os_error()),
+            Some(_) => 0,
+        }
     }
 
     fn read_at_once(&self, most: usize) -> io::Result<Vec<u8>> {
@@ -281,6 +304,24 @@ impl KeptFile {
             Err(_) => Err(Errno::ACCESS.into()),
         }
     }
+}
+
+/// How many of these bytes come before the first that the thread could not write to.
+fn writable_bytes(thread: &Tracee, pieces: &[(u64, u64)]) -> u64 {
+    let (regions, mut bytes) = (thread.regions().ok(), 0);
+    let is_read_only = |address| {
+        regions.as_ref().and_then(|it| it.at(address)).is_some_and(|it| it.protection & libc::PROT_WRITE == 0)
+    };
+    for &(start, len) in pieces {
+        let end = start + thread.read_some(start, &mut vec![0; len as usize]) as u64;
+        let mut pages = (start / PAGE * PAGE..end).step_by(PAGE as usize);
+        let room = pages.find(|page| is_read_only(*page)).unwrap_or(end).saturating_sub(start);
+        bytes += room;
+        if room < len {
+            break;
+        }
+    }
+    bytes
 }
 
 /// The next bytes after the first `skipped`, up to any fault. A small `writev` has to reach its pipe in one piece.

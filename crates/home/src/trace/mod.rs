@@ -1,5 +1,6 @@
 //! What has to be known of a traced thread or process, and done to it, that needs no knowledge of its job.
 
+pub mod call_name;
 pub mod containers;
 pub mod control;
 pub mod details;
@@ -15,6 +16,7 @@ pub mod pipes;
 pub mod portals;
 pub mod privileges;
 pub mod rings;
+pub mod saved_call;
 pub mod servers;
 pub mod signalfd;
 pub mod spare;

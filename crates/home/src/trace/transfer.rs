@@ -361,11 +361,14 @@ impl<'a> Transfer<'a> {
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
                 let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);
-                let is_served =
-                    |file: Statx| kind_of(file).is_file() && fuse::info_of(tid, descriptor, false).is_some();
+                let is_served = || fuse::info_of(tid, descriptor, false).is_some();
+                let has_more = || self.rest(done).is_some_and(|rest| rest.bytes_ahead() > 0);
                 let is_whole_pages = done.is_multiple_of(PAGE);
-                (!is_one_buffer || is_whole_pages)
-                    && self.file().is_ok_and(|file| is_memory(file) || is_whole_pages && is_served(file))
+                self.file().is_ok_and(|file| match is_memory(file) {
+                    true => !is_one_buffer || is_whole_pages,
+                    // Without the page cache, a request to a server can end at any byte.
+                    false => kind_of(file).is_file() && (is_whole_pages || has_more()) && is_served(),
+                })
             }
             SYS_recvfrom => {
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL

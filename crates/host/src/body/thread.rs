@@ -31,7 +31,8 @@ pub(super) struct Thread {
     pub sequence_counter: SequenceCounter,
     /// The stack pointer and the address of the latest call that a signal withdrew.
     pub withdrawn_at: Option<[u64; 2]>,
-    /// It is returning to that call. Home may keep signals back for it, so it goes there even if it could be answered here.
+    /// It is returning to that call, or to one that a freeze withdrew. Home may have done a part of it, or keep signals back for it,
+    /// so it goes there even if it could be answered here.
     pub is_repeating: bool,
     /// Its sleeps since a move, a signal or the setting of a timer.
     pub calm_sleeps: u32,

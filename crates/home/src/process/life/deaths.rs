@@ -22,6 +22,7 @@ use crate::process::moving::deputy;
 use crate::process::stops::accounting::is_wait;
 use crate::process::thread::State;
 use crate::record::Mail;
+use crate::trace::call_name::WrongCall;
 use crate::trace::disposition::{Action, Disposition};
 use crate::trace::servers;
 
@@ -41,7 +42,7 @@ impl Process {
             return;
         }
         tracing::error!(pid = %self.pid, "{error:#}");
-        if self.record.is_away() {
+        if self.record.is_away() || error.is::<WrongCall>() && !self.record.is_lost() {
             self.lose(format!("{error:#}"));
         } else if self.record.is_lost() {
             // It is about to end by SIGPWR, which needs a parked thread. The error may have left one in another stop.

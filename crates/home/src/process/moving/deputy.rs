@@ -39,11 +39,13 @@ use crate::process::serving::handlers::Handlers;
 use crate::process::states::Role;
 use crate::process::stops::accounting;
 use crate::process::thread::State;
-use crate::trace::interrupted::{Interrupted, SavedCall};
+use crate::trace::call_name::CallName;
+use crate::trace::interrupted::Interrupted;
 use crate::trace::obstacles::{self, Seen};
 use crate::trace::pipes;
 use crate::trace::portals;
 use crate::trace::privileges;
+use crate::trace::saved_call::SavedCall;
 use crate::trace::transfer::Transfer;
 
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
@@ -98,6 +100,8 @@ impl Process {
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
         for tid in self.threads.tids() {
             let tracee = self.thread(tid)?.tracee.clone();
+            let is_in_vdso_call = self.threads[&tid].is_in_call() && vdso.range.contains(&tracee.registers()?.rip);
+            ensure!(!is_in_vdso_call, "it is in the middle of a call of its vDSO's");
             thread::abort_sequence(&tracee, tracee.rseq()?)?;
             step_out_of(&tracee, &vdso).await?;
         }
@@ -148,6 +152,7 @@ impl Process {
         let timer_signals = cpu_timers::pending_signals(&leader)?;
         for captured in &mut threads {
             captured.wait = self.wait_to_carry(captured.tid, &mappings)?;
+            captured.is_repeating = captured.wait.is_none() && self.thread(captured.tid)?.is_in_call();
             let tracee = &self.thread(captured.tid)?.tracee;
             sharing::check_thread(tracee, captured, &mappings)?;
             captured.awaits_timer_signal = timer_signals != 0 && timer_signals & !tracee.mask()? != 0;
@@ -383,10 +388,10 @@ impl Process {
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
             thread::restore(&thread.tracee, captured, script).await?;
             thread.tracee.hold_at_exit(false);
-            let wait =
-                captured.wait.map(|wait| Interrupted { deadline_ns: wait.deadline_ns, ..Interrupted::default() });
+            let unbegun = Interrupted::unbegun(CallName::before(&captured.registers));
+            let wait = captured.wait.map(|wait| Interrupted { deadline_ns: wait.deadline_ns, ..unbegun });
             let saved_call = thread.slot.as_mut().and_then(|slot| slot.saved_call.take());
-            thread.interrupted = saved_call.map(|rest| rest.give(&thread.tracee)).transpose()?.or(wait);
+            thread.interrupted = saved_call.map(|rest| rest.give(&thread.tracee)).transpose()?.flatten().or(wait);
             thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.interrupted.is_some());
         }
         self.detach().await?;

@@ -32,6 +32,7 @@ use crate::process::Process;
 use crate::process::serving::mapped_files::STALE;
 use crate::process::thread::Thread;
 use crate::record::{Hold, Mail, MoveOrder};
+use crate::trace::call_name::CallName;
 use crate::trace::interrupted::Interrupted;
 
 /// How long a body waits before it asks again for a return that failed.
@@ -333,7 +334,7 @@ async fn expect_native_call(thread: &mut Thread) {
     let Ok(registers) = thread.tracee.registers() else { return };
     thread.tracee.fault_in(registers.rip, 2).await;
     if thread.tracee.peek(registers.rip, 2).is_ok_and(|code| code == b"\x0f\x05" || code == b"\xcd\x80") {
-        thread.interrupted.get_or_insert_with(Interrupted::default);
+        thread.interrupted.get_or_insert(Interrupted::unbegun(CallName::before(&registers)));
         thread.has_native_call = true;
     }
 }

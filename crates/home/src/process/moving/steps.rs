@@ -22,7 +22,8 @@ use crate::link::RemoteBody;
 use crate::process::Process;
 use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
 use crate::record::Mail;
-use crate::trace::interrupted::SavedCall;
+use crate::trace::call_name::CallName;
+use crate::trace::saved_call::SavedCall;
 
 /// So many pages go with the image, which saves a round trip and perhaps a connection. They hold up the calls on that
 /// link for 4 ms at 1 Gbit/s.
@@ -88,6 +89,7 @@ impl Process {
                     image.threads.retain(|thread| self.threads.contains_key(&thread.tid));
                     image.state.cpu_timers = Default::default();
                 }
+                self.check_saved_calls(&image).inspect_err(|error| self.fail(error))?;
                 if let Some(tid) = self.next_to_catch_up() {
                     self.make_deferred(tid).await;
                     ensure!(self.record.is_away(), "it has been lost");
@@ -104,6 +106,16 @@ impl Process {
                 Event::Ready { is_fresh: transit.enclosed_at.take().is_none_or(|at| at.elapsed() <= FRESH) }
             }
         }))
+    }
+
+    /// Each thread of a frozen body has to stand before the call that home has saved for it.
+    fn check_saved_calls(&self, image: &Image) -> anyhow::Result<()> {
+        for captured in &image.threads {
+            if let Some(saved) = self.threads.get(&captured.tid).and_then(|it| it.slot.as_ref()?.saved_call.as_ref()) {
+                saved.is_for(CallName::before(&captured.registers))?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether it goes without its family's memory. One failure says nothing of other hosts, and a dead host fails many moves.

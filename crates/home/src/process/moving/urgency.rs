@@ -131,12 +131,12 @@ impl Process {
     }
 
     /// When to do that next for a process that is replayed or cut off, whose body makes no call until that is over, or that has to
-    /// send a large write again.
+    /// ask for the rest of a transfer.
     pub fn next_signal_poll(&self) -> Option<Instant> {
         let mut saved_calls = self.threads.values().filter_map(|thread| thread.slot.as_ref()?.saved_call.as_ref());
         let is_mute = self.record.is_recovering() || self.record.is_cut_off();
         let is_needed = is_mute && self.threads.values().any(|thread| thread.is_parked())
-            || saved_calls.any(|call| call.is_cut_write);
+            || saved_calls.any(|call| call.interrupted.done > 0);
         is_needed.then(|| self.past_moves.urgency.next_poll.unwrap_or_else(Instant::now))
     }
 

@@ -12,7 +12,7 @@ use roam_protocol::link::LARGE_CALL_BYTES;
 use crate::process::Process;
 use crate::process::thread::State;
 use crate::record::Mail;
-use crate::trace::interrupted::SavedCall;
+use crate::trace::saved_call::SavedCall;
 use crate::trace::transfer::Transfer;
 
 impl Process {
@@ -61,7 +61,7 @@ impl Process {
             return Ok(false);
         }
         let Some((resumed, slot)) = thread.resumed.take().zip(thread.slot.as_mut()) else { return Ok(false) };
-        slot.saved_call = Some(SavedCall::of_cut_write(resumed.done));
+        slot.saved_call = Some(SavedCall::without_outputs(resumed.rest));
         slot.reset(&thread.tracee)?;
         thread.state = State::Parked;
         self.send_signals(tid, Vec::new()).map(|()| true)

@@ -35,6 +35,8 @@ use roam_stub::code;
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::process::moving::deputy;
+use crate::trace::call_name::CallName;
+use crate::trace::interrupted::Interrupted;
 use crate::trace::obstacles;
 use crate::trace::privileges;
 use crate::trace::spare;
@@ -50,6 +52,9 @@ impl Process {
             Request::Packet(packet) if spare::shows_own(packet) => self.record.dismiss_spare().await?,
             Request::Packet(packet) if spare::shows_any(packet) => self.dismiss_all_spares().await,
             _ => {}
+        }
+        if let (Request::Access(..) | Request::Clone { .. }, Ok(slot)) = (&call.request, self.threads.slot(tid)) {
+            slot.expect_no_repeat()?;
         }
         let call = self.consider_portals(call);
         let call = self.consider_access(call).await;
@@ -111,11 +116,6 @@ impl Process {
 
     fn consider_portals(&mut self, call: Call) -> Call {
         let Some(request) = self.program.portals.divert(&call.request) else { return call };
-        if let (Request::Access(..) | Request::Clone { .. }, Ok(slot)) = (&call.request, self.threads.slot(call.tid)) {
-            // The thread has gone on to other things.
-            slot.saved_call = None;
-            slot.stop_awaiting_repeat();
-        }
         Call { request, ..call }
     }
 
@@ -137,8 +137,12 @@ impl Process {
             return self.hand_over_signals(tid, sequence).await;
         }
         let Request::Packet(packet) = request else {
-            slot.saved_call = None;
-            slot.stop_awaiting_repeat();
+            if matches!(request, Request::Fault(_)) && slot.saved_call.is_some() {
+                let reason = "the code of a call that it is in has changed".to_owned();
+                self.recall = Some(Recall { reason, native_call: None });
+                return Ok(());
+            }
+            slot.expect_no_repeat()?;
             return match request {
                 Request::Fault(info) => self.on_fault(tid, info).await,
                 Request::NoRoomForFrame(failed) => Ok(self.force_segv(tid, failed).await?),
@@ -172,6 +176,8 @@ impl Process {
         self.threads.drop_kept_files();
         let (thread, nr) = (self.threads.at(tid)?, packet.nr());
         let slot = thread.slot.as_mut().context("no slot")?;
+        // Before the mailbox has it, since the thread might then make it.
+        slot.saved_call.as_ref().map(|saved| saved.is_for(CallName::new(nr, *packet.args()))).transpose()?;
         let began_ns = roam_os::clock::monotonic_ns();
         let args = slot.post(sequence, packet, Some(&thread.tracee)).context("a malformed call")?;
         tracing::trace!(%tid, call = table::name(nr), ?args);
@@ -182,7 +188,7 @@ impl Process {
             registers.set_args(args);
             thread.tracee.set_registers(registers)?;
             let rest = slot.saved_call.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
-            thread.interrupted = Some(rest.unwrap_or_default());
+            thread.interrupted = Some(rest.flatten().unwrap_or(Interrupted::unbegun(CallName::new(nr, args))));
         }
         thread.note_posted_call();
         if !is_resumed {

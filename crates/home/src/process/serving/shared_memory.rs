@@ -24,11 +24,6 @@ impl Process {
     /// Turns an access into a call for the deputy thread, or into a reason to come home. Leaves other calls as they are.
     pub async fn consider_access(&mut self, call: Call) -> Call {
         let Request::Access(access, sequel) = &call.request else { return call };
-        if let Ok(slot) = self.threads.slot(call.tid) {
-            // The thread has gone on to other things.
-            slot.saved_call = None;
-            slot.stop_awaiting_repeat();
-        }
         self.placing.accesses_shared_memory();
         self.ctrl_c.note_access();
         // To go on slowly is better than to wait for room at home.

@@ -15,8 +15,7 @@ use roam_protocol::image::ThreadImage;
 
 use crate::process::Process;
 use crate::process::moving::deputy;
-use crate::process::thread::{ForEmptyStack, State, Thread};
-use crate::trace::interrupted::Interrupted;
+use crate::process::thread::{ForEmptyStack, Thread};
 use crate::trace::spare_memory::Borrowed;
 use crate::trace::substitution::Substitution;
 
@@ -58,10 +57,9 @@ impl Process {
                 thread.at_exit.undo(Substitution::make(&tracee, &[], |_| Registers { rdi: 0, ..registers })?);
             }
             libc::SYS_execve | libc::SYS_execveat if may_call => {
-                tracee.set_registers(registers.before_call(registers.orig_rax))?;
-                set(&tracee, signal_stack::with_flags_of(EMPTY)).await?;
                 // It takes no signal until it is back inside the call, so no handler can find that stack.
-                (thread.state, thread.interrupted) = (State::Parked, Some(Interrupted::default()));
+                thread.park_before_call()?;
+                set(&tracee, signal_stack::with_flags_of(EMPTY)).await?;
                 thread.for_empty_stack = Some(ForEmptyStack::Unused);
                 return self.release(tid).await.map(|()| true);
             }

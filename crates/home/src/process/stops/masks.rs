@@ -21,10 +21,10 @@ use roam_protocol::Pid;
 use tokio::time::Instant;
 
 use crate::process::Process;
-use crate::process::thread::{State, Thread};
+use crate::process::thread::Thread;
 use crate::trace::discard::discard;
 use crate::trace::disposition::{Action, Disposition, hideable_signals};
-use crate::trace::interrupted::{Entry, Interrupted, WiderMask};
+use crate::trace::interrupted::{Entry, WiderMask};
 
 /// Nothing tells the keeper of a hidden signal, so it looks this often for those that cannot be left pending.
 const POLL: Duration = Duration::from_millis(100);
@@ -278,8 +278,7 @@ impl Process {
         if !may_take || tracee.pending_signals()? & tracee.added_signals() == 0 {
             return Ok(false);
         }
-        tracee.set_registers(registers.before_call(nr))?;
-        (thread.state, thread.interrupted) = (State::Parked, Some(Interrupted::default()));
+        thread.park_before_call()?;
         discard(&tracee, tracee.added_signals()).await?;
         self.release(tid).await.map(|()| true)
     }

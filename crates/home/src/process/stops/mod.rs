@@ -28,7 +28,6 @@ mod watched;
 use crate::calls::duplicate::Affected;
 use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_abi::filter;
-use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 
@@ -142,10 +141,9 @@ impl Process {
     }
 
     fn has_signal_to_take(&self, tid: Pid) -> bool {
-        let Ok(status) = Fields::of(tid.0, "status") else { return false };
+        let Some((due, status)) = self.threads[&tid].due_signals() else { return false };
         // Another thread might take one of the process's first, and this one would then not stop again.
-        let shared = if self.threads.len() == 1 { status.number("ShdPnd", 16) } else { 0 };
-        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) != 0
+        self.threads.len() == 1 || due & status.number("SigPnd", 16) != 0
     }
 
     fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
@@ -237,6 +235,7 @@ impl Process {
 
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        self.thread(tid)?.forsake_call()?;
         let has_cause =
             self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();

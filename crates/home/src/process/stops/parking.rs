@@ -2,12 +2,14 @@
 
 use crate::process::moving::deputy;
 use crate::record::Mail;
-use crate::trace::interrupted::Entry;
+use crate::trace::call_name::CallName;
+use crate::trace::interrupted::{Entry, Interrupted};
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use roam_abi::cpu::signal_bit;
 use roam_os::tracee::Status;
 use roam_protocol::link::{News, Order};
 use roam_protocol::{Pid, lease};
@@ -17,7 +19,7 @@ use crate::calls::duplicate::Affected;
 use crate::process::Process;
 use crate::process::serving::signals::MOST_AT_ONCE;
 use crate::process::thread::{State, Thread};
-use crate::trace::disposition::ignored_signals;
+use crate::trace::disposition::{FAULTS, ignored_signals};
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
@@ -144,13 +146,16 @@ impl Process {
         if thread.lent_to.is_some() || awaits_call {
             return Ok(());
         }
-        thread.state = State::Running;
         if let Some(interrupted) = thread.interrupted {
             let registers = thread.tracee.registers()?;
-            let Some(result) = interrupted.expire(&thread.tracee, &registers) else { return self.reenter(tid).await };
+            let interrupted = interrupted.confirm(CallName::before(&registers))?;
+            let Some(result) = interrupted.expire(&thread.tracee, &registers) else {
+                return self.reenter(tid, interrupted).await;
+            };
             thread.tracee.set_registers(registers.after_call(result))?;
             (thread.interrupted, thread.entry.began_ns, thread.has_native_call) = (None, None, false);
         }
+        thread.state = State::Running;
         if is_held && thread.slot.is_none() {
             let (site, is_alone) = (deputy::call_site(&thread.tracee), self.threads.len() == 1);
             let Some(site) = site.ok().filter(|_| self.filters.allow_keepers_calls() && self.signals_that_wait() == 0)
@@ -258,18 +263,39 @@ impl Process {
 
     /// Puts a thread back inside the call that it was taken out of. Signals wait until it is in: one whose handler ran
     /// just before would leave a `pause` asleep for ever.
-    async fn reenter(&mut self, tid: Pid) -> anyhow::Result<()> {
+    async fn reenter(&mut self, tid: Pid, interrupted: Interrupted) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
+        thread.state = State::Running;
         let (tracee, mut signal) = (thread.tracee.clone(), 0);
         let registers = tracee.registers()?;
         Entry::fault_in(&tracee, registers.rax, &registers).await;
         let mask = tracee.mask()?;
-        tracee.set_mask(u64::MAX)?;
-        loop {
+        // Linux would reset the action of a blocked fault.
+        tracee.set_mask(mask | !FAULTS)?;
+        let entered = loop {
             tracee.resume_to_call(std::mem::take(&mut signal))?;
             match tracee.stop().await? {
-                Status::Syscall if tracee.registers()?.call().is_some() => break,
-                Status::Signal(arrived) => signal = arrived,
+                Status::Syscall
+                    if let entered = tracee.registers()?
+                        && entered.call().is_some() =>
+                {
+                    break entered;
+                }
+                // The code that made the call has changed. What has been transferred must not be again after the handler.
+                Status::Signal(fault) if tracee.signal_info()?.is_fault() => {
+                    tracee.set_mask(mask)?;
+                    (thread.interrupted, thread.entry.began_ns, thread.has_native_call) = (None, None, false);
+                    if interrupted.done == 0 {
+                        return self.on_signal(tid, fault);
+                    }
+                    tracee.set_registers(registers.after_call(interrupted.done as i64))?;
+                    return self.proceed(tid, 0);
+                }
+                // SIGSTOP is passed on. Any other goes back into its queue, since it is now blocked.
+                Status::Signal(arrived) => {
+                    tracee.set_mask(tracee.mask()? | signal_bit(arrived))?;
+                    signal = arrived;
+                }
                 Status::GroupStop => {
                     tracee.set_mask(mask)?;
                     self.tell_job_control(tid)?;
@@ -277,10 +303,15 @@ impl Process {
                 }
                 _ => {}
             }
-        }
+        };
         tracee.set_mask(mask)?;
-        let interrupted = thread.interrupted.take().unwrap_or_default();
-        thread.enter_rest_of_call(interrupted)?;
+        let confirmed = interrupted.confirm(CallName::inside(&entered));
+        if confirmed.is_err() {
+            tracee.set_registers(entered.before_call(entered.orig_rax))?;
+            thread.state = State::Parked;
+        }
+        thread.enter_rest_of_call(confirmed?)?;
+        thread.interrupted = None;
         if thread.has_disabled_for_empty() && Box::pin(self.call_with_empty_stack(tid)).await? {
             return Ok(());
         }

@@ -6,8 +6,6 @@ use roam_protocol::Pid;
 use roam_protocol::ranges::Ranges;
 
 use crate::process::Process;
-use crate::process::thread::State;
-use crate::trace::interrupted::Interrupted;
 
 const MREMAP: u64 = libc::SYS_mremap as u64;
 
@@ -22,10 +20,7 @@ impl Process {
         } else if self.halting {
             return self.step_back(tid, MREMAP).map(|()| true);
         }
-        let thread = self.thread(tid)?;
-        thread.resumed.take().map_or(Ok(()), |resumed| resumed.leave(&tracee))?;
-        tracee.set_registers(call.before_call(MREMAP))?;
-        (thread.state, thread.interrupted) = (State::Parked, Some(Interrupted::default()));
+        self.thread(tid)?.park_before_call()?;
         let is_halted = self.halt().await.is_ok();
         // Until then another thread could end this one, or change the mappings.
         if !tracee.is_dying()

@@ -11,6 +11,7 @@ use roam_protocol::Pid;
 
 use crate::process::Process;
 use crate::process::at_exit::AtExit;
+use crate::trace::discard::discard;
 use crate::trace::disposition::hideable_signals;
 use crate::trace::fuse;
 use crate::trace::interrupted::{Entry, Resumed};
@@ -58,20 +59,24 @@ impl Process {
     }
 
     /// Lets a thread make the call that it is entering.
-    pub fn shield_call(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
+    pub async fn shield_call(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
         let (must_trap, hidden, thread) = (self.must_trap(tid), self.hidden_in(tid), self.thread(tid)?);
         let tracee = thread.tracee.clone();
         let ignored = if hidden == 0 { hideable_signals(&Fields::of(tid.0, "status")?) } else { hidden };
         // Blocking a signal does not take back the wake-up that it has given.
         let is_woken = hidden == 0 && tracee.pending_signals()? & ignored & !tracee.mask()? != 0;
-        if is_woken || thread.resumed.is_none() && (must_trap || tracee.may_be_interrupted()) {
+        if is_woken && thread.resumed.is_some() {
+            thread.park_before_call()?;
+            discard(&tracee, ignored & !tracee.mask()?).await?;
+            return self.release(tid).await;
+        } else if is_woken || thread.resumed.is_none() && (must_trap || tracee.may_be_interrupted()) {
             thread.has_native_call = false;
             return self.step_back(tid, nr);
         }
         if thread.resumed.is_none() {
             thread.entry.note(&tracee, nr, args);
         }
-        if thread.resumed.as_ref().is_none_or(|resumed| resumed.done == 0) {
+        if thread.resumed.as_ref().is_none_or(|resumed| resumed.rest.done == 0) {
             let (nr, args) = thread.resumed.as_ref().map_or((nr, *args), Resumed::call);
             thread.entry.whole = Some(WholeCall::entered(&tracee, nr, args));
         }

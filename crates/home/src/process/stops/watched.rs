@@ -223,7 +223,7 @@ impl Process {
             Purpose::RecallReached => self.before_reach(tid, nr, &args).await,
             Purpose::RecallGiven => Box::pin(self.before_sending(tid, nr, call)).await?,
             Purpose::Shield if self.needs_shield(tid, nr, &args).await? => {
-                return self.shield_call(tid, nr, &args).map(|()| Then::Done);
+                return Box::pin(self.shield_call(tid, nr, &args)).await.map(|()| Then::Done);
             }
             Purpose::ShowOwnMask if !self.is_followed_for_masks(tid) => self.show_own_mask(tid, nr, &args)?,
             Purpose::TellHosts | Purpose::NoteChildAction | Purpose::Shield | Purpose::ShowOwnMask => {}
@@ -274,7 +274,7 @@ impl Process {
             return self.release(tid).await;
         }
         let thread = self.thread(tid)?;
-        let go = thread.resumed.as_ref().map(|it| LaterGo { done_before: it.done, wider_mask: it.wider_mask });
+        let go = thread.resumed.as_ref().map(|it| LaterGo { done_before: it.rest.done, wider_mask: it.wider_mask });
         leave_resumed_call(thread)?;
         if thread.for_empty_stack.is_some() {
             Box::pin(thread.take_back_unused_stack()).await?;

@@ -69,6 +69,15 @@ impl Outstanding {
         matches!(self.then, Then::TakeSignals)
     }
 
+    /// Whether it stands for a call of the program's, which the thread makes again if this is withdrawn.
+    fn is_call(&self) -> bool {
+        match &self.then {
+            Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..) => false,
+            Then::Semaphore(operation) => operation.is_call(),
+            _ => true,
+        }
+    }
+
     /// Whether its answer may change the body's mappings, or copy them for a child.
     pub fn changes_mappings(&self) -> bool {
         match self.then {
@@ -499,11 +508,7 @@ impl Body {
 
     /// Notes where the call was made, to know the return to it from the handler.
     pub(super) async fn withdraw_for_signal(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let then = self.thread(tid)?.call().map(|call| &call.then);
-        let is_in_call = !matches!(
-            then,
-            None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..))
-        ) && !matches!(then, Some(Then::Semaphore(operation)) if !operation.is_call());
+        let is_in_call = self.thread(tid)?.call().is_some_and(Outstanding::is_call);
         self.park_for_handler(tid).await?;
         self.withdraw_call(tid, true).await?;
         if is_in_call {
@@ -524,7 +529,8 @@ impl Body {
         self.semaphores.forget_thread(tid);
         let thread = self.thread(tid)?;
         thread.sequence_counter.withdraw();
-        // Home may have what is left of a sleep, and waits for the call to be made again.
+        // Home may have what is left of the call, even of one that it has since been asked to take the process for.
+        thread.is_repeating |= thread.call().is_some_and(|call| call.is_call() || call.goes_home);
         if thread.call().is_some() || !is_for_signal {
             thread.calm_sleeps = 0;
         }

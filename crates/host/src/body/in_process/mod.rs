@@ -99,6 +99,8 @@ impl Body {
     pub(super) async fn patch(&mut self, site: u64) -> anyhow::Result<()> {
         // A pre-copy would carry the patched pages off.
         let is_allowed = !self.session.is_logged && (self.session.patches_libc || ZONE.contains(&site));
+        // The stub must not answer a call that has to go home.
+        let is_allowed = is_allowed && !self.threads.values().any(|thread| thread.is_repeating);
         if !is_allowed || self.departure.is_some() || !matches!(self.phase, Phase::Running) {
             return Ok(());
         }

@@ -204,6 +204,7 @@ impl Body {
             }
             let (runner, new) = (self.session.runner.clone(), self.thread(captured.tid)?);
             (new.unfinished, new.rseq) = (captured.wait.map(Unfinished::Wait), captured.rseq);
+            new.is_repeating = captured.is_repeating;
             (new.awaits_timer_signal, new.failed_frame) = (captured.awaits_timer_signal, captured.failed_frame);
             runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
         }

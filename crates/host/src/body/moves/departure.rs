@@ -188,6 +188,7 @@ impl Body {
                 signal_stack: if is_empty { EMPTY } else { captured.signal_stack },
                 rseq: own.rseq,
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
+                is_repeating: own.is_repeating,
                 usage: own.usage(),
                 awaits_timer_signal: own.awaits_timer_signal,
                 failed_frame: own.failed_frame,
