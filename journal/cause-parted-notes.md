@@ -66,3 +66,18 @@ On a host:
 ## Cost
 
 One call for each thread and move goes home that a host might have answered. A note is 56 bytes larger. Neither was measured.
+
+## Leads that were tried
+
+"Before" is the last release. All runs were in the lab, on a busy machine.
+
+| lead | before | after |
+|---|---|---|
+| the doubled write's race with `writev`, Unix and TCP sockets, and a `recv` with `MSG_WAITALL` | 4 of 33 runs lost their process, two in a `recv` and two in a TCP `send` | 0 of 40 |
+| the same with holds in place of moves (`--max-cores 1` beside three busy loops) | 0 of 60. A hold does not halt, so it does not take that path. The holds were not counted | 0 of 65 |
+| a saved read that goes on to a second host, or back home | wrong, in one run of each | right |
+| a saved read whose move between hosts is called off by a partition | not reached | right, once |
+| a read that its server gives up | short without the page cache, right with it ([interrupted-direct-read](bugs/interrupted-direct-read.md)) | right |
+| `getdents64` of `/usr/bin` in a loop, for 3 s each under `--shuffle 5` and `--shuffle 20 --patch-libc` | not reproduced | right |
+| a pipe read that fails with EFAULT | lost its bytes ([closed-read-faults](bugs/closed-read-faults.md)) | right |
+| six Python workers that load 32 MB each from bindfs | 6 of 18 lines wrong or missing | all right, after 4 moves |
