@@ -6,6 +6,7 @@ mod rule;
 pub mod cpu;
 pub mod errno;
 pub mod filter;
+pub mod opens;
 pub mod queues;
 pub mod shape;
 pub mod table;

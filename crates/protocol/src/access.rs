@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use roam_abi::cpu::PAGE;
 use serde::{Deserialize, Serialize};
 
 /// Numbers of no system call, which the stub takes as accesses. Their arguments are the fields of a [`Change`].
@@ -38,6 +39,16 @@ pub enum Access {
     },
     /// Adds one to a semaphore, and wakes a waiter.
     Post(u64),
+}
+
+impl Access {
+    /// A store across the edge of a page changes neither page if one of them faults. So its last byte is first copied onto
+    /// itself, which the result counts too. Returns where that is.
+    pub fn probe(&self) -> Option<Range<u64>> {
+        let Self::Write(places, _) = self else { return None };
+        let (first, last) = (places.first()?.start, places.last()?.end.checked_sub(1)?);
+        (first / PAGE != last / PAGE).then_some(last..last + 1)
+    }
 }
 
 /// What a deputy thread does after a call or an access, before it reports the result.

@@ -47,8 +47,8 @@ pub enum Value {
     Usage(Box<Usage>),
     /// A wait for a futex reached its timeout.
     TimedOut,
-    /// A load from this address in shared memory found zero, as the reply just before had told.
-    EmptySemaphore(u64),
+    /// A load from this address in shared memory found what the reply just before had told: an empty semaphore, or its scope.
+    SparedLoad(u64),
     /// A call's result, and what it put into its one buffer.
     Filled {
         result: i64,

@@ -22,6 +22,7 @@ pub use self::exposure::{Exposure, exposure};
 pub use self::threaded::{closed_descriptors, ends_threads, is_output, masks, threaded};
 pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;
+use crate::opens::is_open;
 use crate::rule::{Rule, Test, null};
 use crate::table::{self, Duty, Route};
 use crate::waits::{self, Form, Timeout};
@@ -341,11 +342,11 @@ pub fn cpu_count() -> Vec<Instruction> {
 }
 
 /// Worn as well at home once any process of the job has left. The file that is opened may be one under /proc that shows
-/// CPU time, and a filter cannot see its path. Nor can it see whether a message brings a descriptor of one.
+/// CPU time or reaches a process's memory, and a filter cannot see its path. Nor can it see whether a message brings a descriptor of one.
 /// And a birth may be refused only because of the deputies' spare threads.
 pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
-        _ if nr == __NR_open || nr == __NR_openat => Decision::called_from(stub.clone(), ALLOW, if_opens_to_read(nr)),
+        _ if is_open(nr.into()) => Decision::called_from(stub.clone(), ALLOW, if_opens_file(nr)),
         _ if nr == __NR_recvmsg || nr == __NR_recvmmsg => Decision::called_from(stub.clone(), ALLOW, TRACE),
         _ if is_birth(nr.into()) => Decision::called_from(stub.clone(), ALLOW, TRACE),
         _ => ALLOW,
@@ -386,6 +387,15 @@ pub fn strict() -> Vec<Instruction> {
     let forbid = Decision::Verdict(SECCOMP_RET_TRACE | u32::from(STRICT_STOP));
     let is_allowed = |nr| [__NR_read, __NR_write, __NR_exit, __NR_rt_sigreturn].contains(&nr);
     compile(forbid.clone(), |nr| if is_allowed(nr) { ALLOW } else { forbid.clone() })
+}
+
+/// For a call that opens something.
+fn if_opens_file(nr: u32) -> Decision {
+    match nr {
+        _ if nr == __NR_open => Decision::when(has!(1: O_DIRECTORY, O_PATH), ALLOW, TRACE),
+        _ if nr == __NR_openat => Decision::when(has!(2: O_DIRECTORY, O_PATH), ALLOW, TRACE),
+        _ => TRACE,
+    }
 }
 
 fn if_opens_to_read(nr: u32) -> Decision {

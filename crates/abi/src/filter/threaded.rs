@@ -6,7 +6,8 @@ use libc::MSG_DONTWAIT;
 use linux_raw_sys::general::*;
 
 use super::compile::{Decision, Instruction, compile};
-use super::{ALLOW, TRACE};
+use super::{ALLOW, TRACE, if_opens_file};
+use crate::opens::is_open;
 use crate::rule::null;
 use crate::waits;
 
@@ -18,7 +19,7 @@ const WATCHED_CLOSES: u64 = 1024;
 #[rustfmt::skip]
 const FILE_CHANGES: &[u32] = &[
     __NR_pwrite64, __NR_pwritev, __NR_truncate, __NR_ftruncate, __NR_fallocate,
-    __NR_creat, __NR_mkdir, __NR_mkdirat, __NR_mknod, __NR_mknodat,
+    __NR_mkdir, __NR_mkdirat, __NR_mknod, __NR_mknodat,
     __NR_link, __NR_linkat, __NR_symlink, __NR_symlinkat,
     __NR_rename, __NR_renameat, __NR_renameat2, __NR_unlink, __NR_unlinkat, __NR_rmdir,
     __NR_chmod, __NR_fchmod, __NR_fchmodat, __NR_fchmodat2, __NR_chown, __NR_fchown, __NR_lchown, __NR_fchownat,
@@ -32,7 +33,6 @@ const TRANSFERS: &[u32] = &[
     __NR_write, __NR_writev, __NR_pwritev2, __NR_sendto, __NR_sendmsg, __NR_sendmmsg,
     __NR_sendfile, __NR_splice, __NR_copy_file_range,
 ];
-const OPENS: &[u32] = &[__NR_open, __NR_openat, __NR_openat2];
 
 /// Shows the calls that must not overtake a fatal signal, those that may close what another thread waits on, and opens,
 /// since /proc shows hidden signals as blocked. Calls from the `stub` pass, since the keeper sees a deputy's anyway.
@@ -41,8 +41,7 @@ pub fn threaded(stub: Range<u64>) -> Vec<Instruction> {
         let decision = match nr {
             _ if nr == __NR_close => Decision::at_least(0, WATCHED_CLOSES, ALLOW, TRACE),
             _ if [__NR_dup2, __NR_dup3, __NR_close_range].contains(&nr) => TRACE,
-            _ if nr == __NR_open => Decision::when(has!(1: O_DIRECTORY, O_PATH), ALLOW, TRACE),
-            _ if nr == __NR_openat => Decision::when(has!(2: O_DIRECTORY, O_PATH), ALLOW, TRACE),
+            _ if is_open(nr.into()) => if_opens_file(nr),
             _ if nr == __NR_sendmsg => Decision::when(has!(2: MSG_DONTWAIT), ALLOW, TRACE),
             _ if nr == __NR_sendto || nr == __NR_sendmmsg => Decision::when(has!(3: MSG_DONTWAIT), ALLOW, TRACE),
             _ if ends_threads(nr.into()) || is_output(nr.into()) => TRACE,
@@ -79,5 +78,5 @@ pub fn ends_threads(nr: u64) -> bool {
 
 /// Whether the call is one of those shown that send bytes or may change a file.
 pub fn is_output(nr: u64) -> bool {
-    [TRANSFERS, OPENS, FILE_CHANGES].iter().any(|calls| calls.contains(&(nr as u32)))
+    is_open(nr) || [TRANSFERS, FILE_CHANGES].iter().any(|calls| calls.contains(&(nr as u32)))
 }

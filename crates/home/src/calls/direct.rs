@@ -383,7 +383,8 @@ impl Loan {
         let nr = packet.nr();
         let is_special = match nr as i64 {
             _ if result < 0 => false,
-            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_pidfd_getfd => true,
+            _ if roam_abi::opens::is_open(nr) => true,
+            libc::SYS_pidfd_getfd => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),
             libc::SYS_recvmmsg => true,

@@ -178,6 +178,10 @@ impl Version {
         }
     }
 
+    pub fn is_of_same_file(&self, other: &Self) -> bool {
+        self.identity == other.identity
+    }
+
     pub fn stamp(&self) -> Stamp {
         Stamp { len: self.len, modified: self.modified }
     }

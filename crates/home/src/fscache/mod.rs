@@ -151,6 +151,10 @@ impl CacheServer {
         state.watcher.iter_mut().for_each(Watcher::forget_all);
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.state.lock().is_stopped
+    }
+
     /// After `stop`, returns when the view's files are closed. They would keep a file system busy, or a file from being leased.
     pub async fn let_go(&self) {
         for _ in 0..LOST_AFTER_NS / LETTING_GO_POLL.as_nanos() as u64 {

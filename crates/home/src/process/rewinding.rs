@@ -3,11 +3,15 @@
 //! That is for threads that race, whose replay goes another way. It is allowed only while the process has had no effect
 //! (`recovery::effects`). To everybody, itself included, it has then merely stood still since the image.
 
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::{SignalInfo, signal_bit};
+use roam_abi::opens::Open;
 use roam_image::script::Script;
+use roam_os::private_mounts;
 use roam_os::procfs::Fields;
 use roam_os::task::Task;
 use roam_os::tracee::Tracee;
@@ -15,15 +19,23 @@ use roam_protocol::Pid;
 use roam_protocol::image::{Image, ThreadImage};
 use roam_protocol::link::Order;
 use roam_protocol::marshal::Packet;
+use rustix::fs::AtFlags;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::Process;
 use super::thread::State;
 use crate::calls::slot::{Progress, Repeat};
+use crate::files::mapped::Version;
 use crate::recovery::Log;
 use crate::recovery::descriptors::{self, Descriptors, SharedChannels};
 use crate::recovery::effects::{NUDGE, Origin, ThreadOrigin, is_nudge};
+use crate::recovery::inputs::{self, OwedInputs, OwedRead};
 use crate::recovery::jvm_counters::JvmCounters;
 use crate::trace::saved_call::SavedCall;
+
+/// Files whose servers take longer to answer may have changed.
+const SERVER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Process {
     /// For a process that is frozen in this image, and shares the positions of `unshared` with no other. One thread cannot race.
@@ -58,17 +70,73 @@ impl Process {
         self.recovery.shared_channels = SharedChannels::default();
     }
 
-    /// The deputy has opened this for its body.
-    pub fn note_opened(&self, tid: Pid, descriptor: i32) {
-        let is_plain = || Task::of(tid.0).is_ok_and(|task| descriptors::is_plain(&task, descriptor));
-        if let Some(start) = self.recovery.start.as_ref().filter(|_| self.threads.len() > 1 && !is_plain()) {
-            start.log.effects().note("the opening of a device or a pipe");
+    /// For a thread that has finished an open, natively or for its body. Fails if the process has had to end.
+    pub fn follow_input(&mut self, tid: Pid, open: Open, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
+        let log = self.recovery.start.as_ref().filter(|_| self.threads.len() > 1).map(|start| start.log.clone());
+        let is_missing = [libc::ENOENT, libc::ENOTDIR, libc::EACCES].iter().any(|error| result == -i64::from(*error));
+        let is_followed = log.is_some() || !self.program.owed_inputs.is_empty();
+        if !is_followed || result < 0 && !is_missing {
+            return Ok(());
         }
+        let (tracee, descriptor) = (&self.threads.at(tid)?.tracee, result as i32);
+        let (task, path) = (tracee.task()?, inputs::opened_path(tracee, open, args));
+        let is_plain = !is_missing && descriptors::is_plain(&task, descriptor);
+        if is_plain && task.read_link(&format!("fd/{descriptor}")).is_ok_and(|name| inputs::is_made_up(&name)) {
+            return Ok(());
+        }
+        let version = is_plain.then(|| inputs::cached_version(&task, descriptor).ok()).flatten();
+        let owed = &mut self.program.owed_inputs;
+        if !open.only_reads(args) {
+            // What it writes itself is no loss to it.
+            owed.reads.retain(|read| !version.is_some_and(|version| version.is_of_same_file(&read.version)));
+            return Ok(());
+        }
+        match path.as_ref().and_then(|path| Some((path, owed.paths.take(path)?))) {
+            Some((path, before)) if Some(before) != version => return self.lose_for_input(path),
+            Some((_, version)) if version.is_file() => {
+                owed.reads.push(OwedRead { descriptor, version, until: Some(version.len) })
+            }
+            _ => {}
+        }
+        match (log, path.zip(version)) {
+            (Some(log), Some(_)) if self.job.cache.is_stopped() => log.effects().note("an open that its job may watch"),
+            (Some(log), Some((path, version))) => log.effects().note_input(&path, version),
+            (Some(log), None) if !is_missing => log.effects().note("the opening of a device or a pipe"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Before each call, by which it might act on what it has read. Fails if the process has had to end.
+    pub fn check_owed_reads(&mut self) -> anyhow::Result<()> {
+        if self.program.owed_inputs.reads.is_empty() {
+            return Ok(());
+        }
+        let task = self.any_thread()?.task()?;
+        match self.program.owed_inputs.review_reads(&task) {
+            Some(descriptor) => self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?),
+            None => Ok(()),
+        }
+    }
+
+    fn lose_for_input(&mut self, path: &Path) -> anyhow::Result<()> {
+        self.program.owed_inputs = OwedInputs::default();
+        self.lose(format!(
+            "it was rewound after the loss of its host; {}, which it had read, has changed since",
+            path.display()
+        ));
+        bail!("it has ended")
     }
 
     /// Leaves the deputy and the log as if the image had just been taken. Changes neither if there has been an effect after all.
     pub async fn try_rewinding(&mut self, log: &Log) -> anyhow::Result<bool> {
-        let origin = if self.halt().await.is_ok() { self.confirm_origin(log)? } else { None };
+        let mut origin = if self.halt().await.is_ok() { self.confirm_origin(log)? } else { None };
+        if let Some(confirmed) = &origin {
+            match self.confirm_inputs(confirmed, log).await {
+                Some(inputs) => self.program.owed_inputs = inputs,
+                None => origin = None,
+            }
+        }
         match &origin {
             Some(origin) => self.rewind(origin, log).await.context("its deputy could not be put back")?,
             None => log.effects().note("seen only now"),
@@ -96,6 +164,27 @@ impl Process {
             && origin.descriptors.opened_since(&task)?.iter().all(|number| descriptors::is_plain(&task, *number))
             && origin.jvm_counters.as_ref().is_none_or(|counters| counters.are_unseen(&leader));
         Ok(is_as_it_was.then_some(origin))
+    }
+
+    /// Returns what it will read again, unless it would get other bytes than before, or its job could tell that it reads them twice.
+    async fn confirm_inputs(&self, origin: &Origin, log: &Log) -> Option<OwedInputs> {
+        let ((mut paths, read), task) = (log.effects().inputs(), self.any_thread().ok()?.task().ok()?);
+        let (mut reads, earlier) = (origin.descriptors.reads(&task, &read)?, &self.program.owed_inputs);
+        let is_seen = self.job.cache.is_stopped() && !(paths.is_empty() && reads.is_empty());
+        (!is_seen && paths.add_all(&earlier.paths)).then_some(())?;
+        reads.extend(earlier.reads.iter().filter(|read| origin.descriptors.kind(read.descriptor).is_some()));
+        let places =
+            reads.iter().map(|read| task.descriptor_place(read.descriptor).ok()).collect::<Option<Vec<_>>>()?;
+        let root = task.follow("root").ok()?;
+        let look = spawn_blocking(move || {
+            let is_unchanged = |(place, read): (_, &OwedRead)| {
+                private_mounts::status(place, AtFlags::STATX_FORCE_SYNC)
+                    .is_ok_and(|now| Version::of(now).stamp() == read.version.stamp())
+            };
+            (places.iter().zip(&reads).all(is_unchanged) && paths.are_unchanged(&root))
+                .then_some(OwedInputs { paths, reads })
+        });
+        timeout(SERVER_PATIENCE, look).await.ok()?.ok()?
     }
 
     async fn rewind(&mut self, origin: &Origin, log: &Log) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! The parts of a process that last less long than it does. Each is dropped whole, so nothing has to be reset by hand.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use roam_image::cpu_timers::Delays;
 use roam_protocol::{NodeId, Pid};
@@ -13,6 +14,8 @@ use super::stops::masks::Masks;
 use super::stops::recipients::Passing;
 use crate::memory::family::Member;
 use crate::memory::sharing::Sharing;
+use crate::record::Record;
+use crate::recovery::inputs::OwedInputs;
 use crate::trace::portals::Portals;
 use crate::trace::views::Views;
 
@@ -46,6 +49,9 @@ pub struct Program {
     pub faulting: Option<Faulting>,
     pub masks: Masks,
     pub passing: Vec<Passing>,
+    /// Those that it has called home, and waits for once it is there itself.
+    pub awaited: Vec<Arc<Record>>,
+    pub owed_inputs: OwedInputs,
 }
 
 /// What one move leaves for the next.

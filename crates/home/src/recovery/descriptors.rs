@@ -12,6 +12,9 @@ use roam_protocol::fscache::MOST_DESCRIPTORS;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::FileType;
 
+use super::inputs::{OwedRead, cached_version, is_made_up, position};
+use crate::files::mapped::Version;
+
 /// An epoll set has a line of some 100 bytes for each descriptor.
 const INFO_LIMIT_BYTES: u64 = 1 << 20;
 /// A counter that works as a semaphore takes a read for each unit.
@@ -20,8 +23,14 @@ const MOST_DRAINING_READS: usize = 1024;
 #[derive(Default)]
 pub struct Descriptors {
     kinds: BTreeMap<i32, Kind>,
+    files: BTreeMap<i32, PlainFile>,
     /// POSIX locks, which the close of any descriptor for their file gives up.
     pub has_locks: bool,
+}
+
+struct PlainFile {
+    version: Option<Version>,
+    is_read_only: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,20 +75,22 @@ impl Descriptors {
                 }
                 _ => false,
             };
-            // The kernel would make up the rest of such a file anew.
-            let is_made_up = name.starts_with("/proc/") || name.starts_with("/sys/");
             let kind = match file_type(process, number)? {
                 _ if name == "anon_inode:[eventpoll]" && has_only_levels(&text) => Kind::LevelPoll,
                 _ if !shared.include(&name) && is_empty() => Kind::OwnChannel,
-                _ if !name.starts_with('/') || is_made_up => Kind::Other,
+                _ if !name.starts_with('/') || is_made_up(name.as_ref()) => Kind::Other,
                 FileType::RegularFile if unshared.contains(&number) => Kind::OwnFile(info.number("pos", 10)),
                 FileType::RegularFile => Kind::File,
                 _ => Kind::Other,
             };
             all.has_locks |= String::from_utf8_lossy(&text).contains(" POSIX ");
             all.kinds.insert(number, kind);
-            if name.starts_with("pipe:") {
-                pipe_ends.push((number, name, info.number("flags", 8) as i32 & libc::O_ACCMODE));
+            let mode = info.number("flags", 8) as i32 & libc::O_ACCMODE;
+            if matches!(kind, Kind::OwnFile(_) | Kind::File) {
+                let version = cached_version(process, number).ok();
+                all.files.insert(number, PlainFile { version, is_read_only: mode == libc::O_RDONLY });
+            } else if name.starts_with("pipe:") {
+                pipe_ends.push((number, name, mode));
             }
         }
         // It may have opened a single end of another's pipe under /proc.
@@ -94,6 +105,22 @@ impl Descriptors {
     /// `None` for one that has been opened since.
     pub fn kind(&self, number: i32) -> Option<Kind> {
         self.kinds.get(&number).copied()
+    }
+
+    pub fn read_only_files(&self) -> impl Iterator<Item = i32> {
+        self.files.iter().filter(|(_, file)| file.is_read_only).map(|(number, _)| *number)
+    }
+
+    /// What has been read from the plain files among these. `None` if one of those could not be looked at.
+    pub fn reads(&self, process: &Task, numbers: &HashSet<i32>) -> Option<Vec<OwedRead>> {
+        let read = |(&descriptor, file): (&i32, &PlainFile)| {
+            let until = match self.kind(descriptor) {
+                Some(Kind::OwnFile(before)) => Some(position(process, descriptor)).filter(|now| *now > before),
+                _ => None,
+            };
+            Some(OwedRead { descriptor, version: file.version?, until })
+        };
+        self.files.iter().filter(|(number, _)| numbers.contains(number)).map(read).collect()
     }
 
     pub fn unshared(&self) -> Vec<i32> {

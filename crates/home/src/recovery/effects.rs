@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use libc::*;
 use roam_abi::cpu::SignalInfo;
 use roam_abi::filter::exposure;
+use roam_abi::opens::{Open, is_open};
 use roam_abi::table;
 use roam_os::tracee::Wakeup;
 use roam_protocol::Pid;
@@ -19,8 +21,11 @@ use roam_protocol::marshal::Packet;
 use tokio::time::Instant;
 
 use super::descriptors::{Descriptors, Kind};
+use super::inputs::Inputs;
 use super::jvm_counters::JvmCounters;
+use crate::files::mapped::Version;
 use crate::trace::interrupted::{Entry, Interrupted};
+use crate::trace::views::is_read;
 
 /// Threads that have taken so many turns at the clocks are taken to race, as those of a language's runtime do. A pool of
 /// workers that only compute takes none, and is replayed without trouble.
@@ -71,6 +76,9 @@ struct Footprint {
     latest_effect: Option<Instant>,
     /// Those of the origin's descriptors. Later files with their numbers must not seem to bring ever more effects.
     closed: HashSet<i32>,
+    /// Those of them that it has read from.
+    read: HashSet<i32>,
+    inputs: Inputs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,6 +119,11 @@ impl Effects {
         self.stored.latest_effect.is_none().then(|| self.stored.origin.clone())
     }
 
+    /// What it has opened since then, and which of the origin's descriptors it has read from.
+    pub fn inputs(&self) -> (Inputs, HashSet<i32>) {
+        (self.stored.inputs.clone(), self.stored.read.clone())
+    }
+
     /// Set if it could neither be rewound nor, most likely, be replayed: the time of its latest effect.
     pub fn at_risk_since(&self) -> Option<Instant> {
         self.stored.latest_effect.filter(|_| self.turns >= RACING_TURNS).and_then(|at| self.opened_at.max(Some(at)))
@@ -149,7 +162,7 @@ impl Effects {
             Request::Packet(packet) => {
                 self.has_made_socket |= exposure(packet.nr(), packet.args()).is_some();
                 match packet.nr() as i64 {
-                    libc::SYS_open | libc::SYS_openat => self.opened_at = Some(Instant::now()),
+                    _ if is_open(packet.nr()) => self.opened_at = Some(Instant::now()),
                     libc::SYS_close => self.opened_at = None,
                     _ => {}
                 }
@@ -185,6 +198,19 @@ impl Effects {
             && !signals.iter().all(|signal| signal.info.is_fault() || is_nudge(&signal.info, self.pid))
         {
             self.note("a signal");
+        }
+    }
+
+    pub fn note_input(&mut self, path: &Path, version: Version) {
+        self.judge("the opening of a file that has changed", |footprint| {
+            footprint.latest_effect.is_none() && !footprint.inputs.add(path, version)
+        });
+    }
+
+    /// Its host has answered reads, and does not say through which descriptors.
+    pub fn note_cached_reads(&mut self) {
+        for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
+            footprint.read.extend(footprint.origin.descriptors.read_only_files());
         }
     }
 
@@ -225,6 +251,8 @@ impl Footprint {
             awaited: HashMap::new(),
             latest_effect,
             closed: HashSet::new(),
+            read: HashSet::new(),
+            inputs: Inputs::default(),
         }
     }
 
@@ -246,11 +274,14 @@ impl Footprint {
         let (args, is_new_thread) = (packet.args(), !self.origin.threads.contains_key(&tid));
         let [first, second, third, ..] = args.map(|arg| arg as i32);
         let kind = self.kind(first);
-        // Whether it was a plain file is seen from its result.
-        let opens = |flags: i32| flags & (O_ACCMODE | O_CREAT | O_TRUNC) == 0 && !self.origin.descriptors.has_locks;
+        if kind.is_some() && is_read(packet.nr()) {
+            self.read.insert(first);
+        }
+        // What it has opened is seen from its result.
+        if let Some(open) = Open::of(packet.nr()) {
+            return harmless_if(open.only_reads(args) && !self.origin.descriptors.has_locks);
+        }
         harmless_if(match packet.nr() as i64 {
-            libc::SYS_open => opens(second),
-            libc::SYS_openat => opens(third),
             libc::SYS_close => kind.inspect(|_| _ = self.closed.insert(first)).is_none(),
             libc::SYS_lseek | libc::SYS_getdents64 => self.may_move(first),
             libc::SYS_pread64 | libc::SYS_preadv => matches!(kind, None | Some(Kind::OwnFile(_) | Kind::File)),

@@ -4,6 +4,7 @@
 
 pub mod descriptors;
 pub mod effects;
+pub mod inputs;
 pub mod jvm_counters;
 mod store;
 
@@ -96,6 +97,9 @@ impl Log {
     pub fn add_entries(&self, entries: &Entries, cache: &CacheServer) {
         let files: Vec<_> = entries.files.iter().filter_map(|file| Some((*file, cache.pin(*file)?))).collect();
         self.effects().count_turns(entries.turns);
+        if !entries.files.is_empty() {
+            self.effects().note_cached_reads();
+        }
         self.change(|state| {
             state.unmarked = state.unmarked.checked_sub(entries.marks.into()).context("its host lost count")?;
             ensure!(entries.bytes.len() as u64 <= 4 * PIECE_BYTES, "its host sent too much of its log at once");
@@ -223,7 +227,7 @@ impl Reader {
         while !(may_end && bytes.len() as u64 >= PIECE_BYTES)
             && let Some(entry) = self.entries.next()?
         {
-            // A `Value::EmptySemaphore` has to come with the reply before it.
+            // A `Value::SparedLoad` has to come with the reply before it.
             may_end = !matches!(entry, Entry::Mark | Entry::Computed(_)) || bytes.len() as u64 >= 2 * PIECE_BYTES;
             let entry = match entry {
                 Entry::Mark => Entry::Order(Box::new(self.orders.next()?.context("its host's log is wrong")?)),

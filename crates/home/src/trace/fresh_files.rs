@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use roam_abi::cpu::{PAGE, Registers};
 use roam_abi::filter;
+use roam_abi::opens::Open;
 use roam_os::tracee::Tracee;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, openat2, statx};
 
@@ -38,12 +39,11 @@ pub fn has_found_one(thread: &Tracee, call: &Registers, since: SystemTime) -> bo
 
 /// Whether the call sends bytes or a signal, changes a file, or gives an exit status.
 pub fn has_effect(call: &Registers) -> bool {
-    const CHANGES: u64 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
-    match call.orig_rax as i64 {
-        libc::SYS_open => call.args()[1] & CHANGES != 0,
-        libc::SYS_openat => call.args()[2] & CHANGES != 0,
-        libc::SYS_exit_group | libc::SYS_kill => true,
-        _ => filter::is_output(call.orig_rax),
+    match Open::of(call.orig_rax) {
+        Some(open) => !open.only_reads(&call.args()),
+        None => {
+            matches!(call.orig_rax as i64, libc::SYS_exit_group | libc::SYS_kill) || filter::is_output(call.orig_rax)
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use roam_protocol::views::{LIMIT_BYTES, View};
 use rustix::fs::OFlags;
 
 /// Files about a process's memory or running that are right only while it is at home.
-const ONLY_AT_HOME: [&str; 6] = ["clear_refs", "map_files", "mem", "numa_maps", "pagemap", "sched"];
+pub const ONLY_AT_HOME: [&str; 6] = ["clear_refs", "map_files", "mem", "numa_maps", "pagemap", "sched"];
 const MOST_BOOKMARKS: usize = 16;
 /// Of all the texts that a job's processes have begun to read. Beyond that, they read at home.
 const MOST_TEXT_BYTES: u64 = 4 * LIMIT_BYTES;

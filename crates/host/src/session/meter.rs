@@ -69,9 +69,18 @@ impl Meter {
         self.leader.live_tid().and_then(Stat::of_process).is_ok_and(|stat| stat.minor_faults() > self.reported_faults)
     }
 
+    /// Whether a thread runs, or waits for a core or a disk. One that waits for the runner is in the same state as the last
+    /// kind, once a freezer has woken it.
     pub fn is_runnable(&self) -> bool {
-        let stat = self.leader.live_tid().and_then(Stat::of_process);
-        stat.is_ok_and(|stat| procfs::threads_in(&['R', 'D'], self.leader.tid(), &stat) > 0)
+        let waits_for_runner = |tid| procfs::read(tid, "wchan").is_ok_and(|function| function.contains("seccomp"));
+        let is_runnable =
+            |tid| Stat::of_thread(tid).is_ok_and(|it| it.state == 'R' || it.state == 'D' && !waits_for_runner(tid));
+        let threads = self.leader.live_tid().and_then(|pid| std::fs::read_dir(format!("/proc/{pid}/task")));
+        threads
+            .into_iter()
+            .flatten()
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+            .any(is_runnable)
     }
 
     pub fn resident_bytes(&self) -> u64 {

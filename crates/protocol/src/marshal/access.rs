@@ -31,20 +31,25 @@ impl Packet {
             Access::Read(from) => {
                 let room = Span { offset: 2 * VECTOR_BYTES as u32, len: len(from).min(BULK_BYTES) as u32 };
                 let near = room.offset.into()..room.end();
-                let mut packet = transfer(PROCESS_VM_READV, tid, near, std::slice::from_ref(from), &[]);
+                let mut packet = transfer(PROCESS_VM_READV, tid, &[near], std::slice::from_ref(from), &[]);
                 packet.relative_words.push(0);
                 packet.watches.push(Watch::Filled(room, Filled::Bytes));
                 Packet { size: room.end() as u32, ..packet }
             }
             Access::Write(places, bytes) => {
-                let start = ((1 + places.len()) * VECTOR_BYTES) as u64;
-                let mut packet = transfer(PROCESS_VM_WRITEV, tid, start..start + bytes.len() as u64, places, bytes);
-                packet.relative_words.push(0);
+                let probe = access.probe();
+                let probes = usize::from(probe.is_some());
+                let start = ((2 * probes + 1 + places.len()) * VECTOR_BYTES) as u64;
+                let near =
+                    Vec::from_iter(probe.iter().cloned().chain(std::iter::once(start..start + bytes.len() as u64)));
+                let far = Vec::from_iter(probe.iter().chain(places).cloned());
+                let mut packet = transfer(PROCESS_VM_WRITEV, tid, &near, &far, bytes);
+                packet.relative_words.push((probes * VECTOR_BYTES) as u32);
                 packet
             }
             Access::Copy { from, to } => {
                 let to = *to..to.saturating_add(len(from));
-                transfer(PROCESS_VM_WRITEV, tid, from.clone(), &[to], &[])
+                transfer(PROCESS_VM_WRITEV, tid, std::slice::from_ref(from), &[to], &[])
             }
             &Access::Take { address, is_waiter } => Packet::plain(
                 TAKE_CALL,
@@ -90,10 +95,10 @@ impl Outputs {
     }
 }
 
-/// Scratch memory holds the vector for `near`, those for `far`, and `bytes`.
-fn transfer(nr: u64, tid: Pid, near: Range<u64>, far: &[Range<u64>], bytes: &[u8]) -> Packet {
-    let vectors: Vec<_> = std::iter::once(&near).chain(far).flat_map(|range| [range.start, len(range)]).collect();
-    let args = [tid.0 as u64, 0, 1, VECTOR_BYTES as u64, far.len() as u64, 0];
+/// Scratch memory holds the vectors for `near`, those for `far`, and `bytes`.
+fn transfer(nr: u64, tid: Pid, near: &[Range<u64>], far: &[Range<u64>], bytes: &[u8]) -> Packet {
+    let vectors: Vec<_> = near.iter().chain(far).flat_map(|range| [range.start, len(range)]).collect();
+    let args = [tid.0 as u64, 0, near.len() as u64, (near.len() * VECTOR_BYTES) as u64, far.len() as u64, 0];
     let packet = Packet::with_input(nr, args, 1, &[&bytes_of(&vectors), bytes].concat());
     Packet { relative_args: packet.relative_args | 1 << 3, ..packet }
 }

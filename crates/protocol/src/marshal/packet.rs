@@ -48,6 +48,21 @@ pub(super) enum Watch {
     },
 }
 
+/// Zeros stand for those that the call ignores.
+fn used_arguments(nr: u64, mut args: [u64; 6]) -> [u64; 6] {
+    let unused = match (nr as i64, args[1] as i32 & libc::FUTEX_CMD_MASK) {
+        (libc::SYS_exit | libc::SYS_exit_group | libc::SYS_shmdt, _) => 1..6,
+        (libc::SYS_munmap, _) => 2..6,
+        (libc::SYS_futex, libc::FUTEX_WAKE) => 3..6,
+        (libc::SYS_futex, libc::FUTEX_WAIT) => 4..6,
+        (libc::SYS_futex, libc::FUTEX_WAKE_BITSET) => 3..5,
+        (libc::SYS_futex, libc::FUTEX_WAIT_BITSET) => 4..5,
+        _ => roam_abi::table::shape(nr, &args).map_or(6, <[_]>::len)..6,
+    };
+    args[unused].fill(0);
+    args
+}
+
 impl Packet {
     /// A call without buffers.
     pub fn plain(nr: u64, args: [u64; 6]) -> Packet {
@@ -76,7 +91,7 @@ impl Packet {
     /// All of it but the registers that the call does not use, and the leftovers in its output buffers. Both hold whatever the program left there.
     pub fn essence(&self) -> impl Serialize {
         let Self { nr, args, relative_args, size, inputs, relative_words, watches, sequel: _, unread: _ } = self;
-        let used = &args[..roam_abi::table::shape(*nr, args).map_or(args.len(), <[_]>::len)];
+        let used = used_arguments(*nr, *args);
         let mut inputs = Cow::Borrowed(inputs);
         for watch in watches {
             if let Watch::Overwritten(leftovers) = watch {

@@ -214,6 +214,7 @@ impl Process {
         if let Ok(row) = &outcome {
             self.note_moved(row, cause.reason());
         }
+        self.meet_others_at_home().await;
         match (cause, outcome) {
             (Cause::Order { to, asker, .. }, outcome) => {
                 match &outcome {

@@ -30,6 +30,7 @@ impl Process {
             && !self.record.is_behind()
             && !self.ctrl_c.is_delayed()
             && !self.program.portals.are_any()
+            && self.program.owed_inputs.is_empty()
             && !self.reaping.is_under_way()
             && !self.placing.shuffles_at_calls()
             && inbox.is_empty()

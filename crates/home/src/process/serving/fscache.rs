@@ -70,7 +70,6 @@ impl Process {
 
     /// Goes just before the reply to an `open`.
     pub async fn offer_file(&self, tid: Pid, open: &Packet, descriptor: i32) {
-        self.note_opened(tid, descriptor);
         let is_wanted = opens_input(open) && self.recall.is_none() && self.threads[&tid].group == self.pid;
         let Some(body) = self.record.live().filter(|_| is_wanted) else { return };
         self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor).await;

@@ -72,6 +72,7 @@ impl Process {
     pub(super) async fn take_signal(&mut self, tid: Pid, signal: i32, sets: SignalSets) -> io::Result<Option<Started>> {
         let tracee = self.thread(tid)?.tracee.clone();
         stops::disguise_cpu_timer(&tracee, signal)?;
+        stops::catching_up::restore_resent(&tracee)?;
         stops::recipients::restore_details(&tracee)?;
         tracee.set_registers(self.threads.slot(tid)?.idle(tracee.registers()?))?;
         if signal != 0 && sets.action(signal) == Action::Handle {

@@ -47,6 +47,7 @@ impl Process {
             point("exec-asked", self.pid).await;
         }
         self.review_deputys_niceness(&call);
+        self.check_owed_reads()?;
         let (tid, is_held) = (call.tid, self.record.is_held_here());
         match &call.request {
             Request::Packet(packet) if spare::shows_own(packet) => self.record.dismiss_spare().await?,
@@ -271,7 +272,7 @@ impl Process {
                     }
                 }
             }
-            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
+            nr if roam_abi::opens::is_open(nr as u64) => {
                 let task = tracee.task()?;
                 self.recall_for(obstacles::descriptor(self.pid, &task, result as i32));
                 self.offer_file(tid, &packet, result as i32).await;

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
@@ -55,13 +56,16 @@ const MOST_SIGNALS: usize = 32;
 const SLEEP_CLOCKS: [i32; 3] = [libc::CLOCK_REALTIME, libc::CLOCK_MONOTONIC, libc::CLOCK_BOOTTIME];
 /// Of `/dev/null`, `/dev/urandom` and the like.
 const MEMORY_DEVICES: u32 = 1;
+/// The last word of a signal's details that the kernel carries. No signal that is put aside has a use for it.
+const SPARE_WORD: usize = 5;
+
+/// Marks a signal that was sent again. It is secret, so that nobody else can forge a code.
+static RESENT: LazyLock<u32> = LazyLock::new(|| u32::from_ne_bytes(roam_net::random_bytes()) | 1);
 
 #[derive(Default)]
 pub struct CatchUp {
     debt: Debt,
     under_way: Option<Box<UnderWay>>,
-    /// What the signals that the keeper has sent again looked like at first.
-    resent: Vec<SignalInfo>,
     /// A call that is being skipped, and the registers with which its thread is to leave it.
     skipped: Option<Box<(Pid, Registers)>>,
 }
@@ -162,20 +166,32 @@ impl CatchUp {
         }
         self.skipped.take_if(|call| call.0.0 == thread.tid()).map_or(Ok(()), |call| thread.set_registers(call.1))
     }
+}
 
-    /// Makes a signal that was sent again look as it did at first, and says whether this is one.
-    fn restore(&mut self, thread: &Tracee, info: SignalInfo) -> io::Result<bool> {
-        let is_keepers = info.sender() == std::process::id() as i32;
-        let is_copy =
-            |first: &SignalInfo| is_keepers || (info.code(), info.sender()) == (libc::SI_QUEUE, first.sender());
-        let at = self.resent.iter().position(|first| first.signal() == info.signal() && is_copy(first));
-        at.map_or(Ok(false), |at| thread.set_signal_info(self.resent.swap_remove(at)).map(|()| true))
+/// The details with which a signal is sent again. The kernel takes only some codes from the keeper, so the true one travels
+/// with them. Nothing is kept here, since no stop tells when a signal is discarded, or taken by `sigwait` or a signalfd.
+fn as_resent(info: SignalInfo) -> SignalInfo {
+    let mut copy = info.with(libc::SI_QUEUE, info.errno());
+    copy.0[SPARE_WORD] = u64::from(*RESENT) << 32 | u64::from(info.code() as u32);
+    copy
+}
+
+/// For a thread that has stopped for a signal. Makes one that was sent again look as it did at first, and says whether it is one.
+pub fn restore_resent(thread: &Tracee) -> io::Result<bool> {
+    let mut info = thread.signal_info()?;
+    let word = std::mem::take(&mut info.0[SPARE_WORD]);
+    if (info.code(), word >> 32) != (libc::SI_QUEUE, u64::from(*RESENT)) {
+        return Ok(false);
     }
+    thread.set_signal_info(info.with(word as i32, info.errno())).map(|()| true)
 }
 
 impl Process {
     /// A thread at home has stopped for a signal. Returns true if that has been put aside.
     pub fn put_aside(&mut self, tid: Pid, action: Action, is_asleep: bool) -> io::Result<bool> {
+        if restore_resent(&self.thread(tid)?.tracee)? {
+            return Ok(false);
+        }
         // The job cannot know when a key was pressed, so it does not matter what the process has heard since.
         let is_key = !matches!(self.catch_up.debt, Debt::None) && {
             let info = self.thread(tid)?.tracee.signal_info()?;
@@ -185,7 +201,7 @@ impl Process {
             self.catch_up.debt = Debt::Recalled(LONGEST_TURN);
         }
         let is_behind = self.catch_up.is_under_way() || self.is_behind_for(action);
-        if !is_behind && self.catch_up.resent.is_empty() {
+        if !is_behind {
             self.catch_up.debt = Debt::None;
             return Ok(false);
         }
@@ -194,7 +210,7 @@ impl Process {
         let info = tracee.signal_info()?;
         // One that only the hold has unblocked goes back into its queue.
         let is_blocked = !is_asleep && tracee.mask()? & signal_bit(info.signal()) != 0;
-        if self.catch_up.restore(&tracee, info)? || action == Action::Ignore || is_blocked {
+        if action == Action::Ignore || is_blocked {
             return Ok(false);
         }
         let is_full = self.catch_up.under_way.as_ref().is_some_and(|it| it.count >= MOST_SIGNALS);
@@ -436,13 +452,11 @@ impl Process {
         let bit = signal_bit(info.signal());
         self.job.turns.survived.update(|before| before | bit & !fatal_among(bit, self.pid));
         self.job.turns.tried.update(|before| before | bit);
-        self.catch_up.resent.retain(|other| other.signal() != info.signal());
-        self.catch_up.resent.push(info);
+        let copy = as_resent(info);
         let blocked = Fields::of(tid.0, "status").map_or(u64::MAX, |status| status.number("SigBlk", 16));
         match self.threads.get(&tid).filter(|_| blocked & bit == 0) {
-            Some(thread) => thread.tracee.signal(info.signal()).map(|()| true),
-            // `sigwait` and a signalfd take it without a stop, so it has to bear its sender's name already.
-            None => self.any_thread()?.queue_signal(self.pid.0, &info.with(libc::SI_QUEUE, 0), false).map(|()| false),
+            Some(thread) => thread.tracee.queue_signal(self.pid.0, &copy, true).map(|()| true),
+            None => self.any_thread()?.queue_signal(self.pid.0, &copy, false).map(|()| false),
         }
     }
 }

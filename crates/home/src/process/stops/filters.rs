@@ -14,6 +14,7 @@ use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_stub::layout::ZONE;
 
+use super::reaching::REACHED;
 use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::Thread;
@@ -231,6 +232,9 @@ impl Process {
             wear(thread, &filter::opens(ZONE)).await?;
             self.filters.shows_opens = true;
             self.filters.note_kept_view();
+            for reached in self.reached_by_descriptors(Pid(thread.tid())) {
+                self.force_home(reached, REACHED).await;
+            }
         }
         if self.hides_vectored_reads() {
             wear(thread, &filter::vectored_reads(ZONE)).await?;
@@ -250,11 +254,15 @@ impl Process {
         Ok(())
     }
 
+    pub fn share_of_looks(&self) -> usize {
+        (LOOKS.0 / self.job.processes.count().max(1)).max(LOOKS.1)
+    }
+
     /// Those that tell of CPU time. It notes which kinds there are. Descriptors beyond the process's share of the looks may be
     /// of either kind, so the first and the last of those are listed too.
     fn descriptors_with_time(&mut self, thread: &Tracee) -> io::Result<Vec<i32>> {
-        let (filters, mut numbers) = (&mut self.filters, thread.task()?.descriptors()?);
-        let seen = Vec::from_iter(numbers.by_ref().take((LOOKS.0 / self.job.processes.count().max(1)).max(LOOKS.1)));
+        let (looks, filters, mut numbers) = (self.share_of_looks(), &mut self.filters, thread.task()?.descriptors()?);
+        let seen = Vec::from_iter(numbers.by_ref().take(looks));
         let unseen = match numbers.next() {
             Some(first) => vec![first, Fields::of(thread.tid(), "status")?.number("FDSize", 10) as i32],
             None => Vec::new(),

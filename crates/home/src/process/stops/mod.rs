@@ -15,6 +15,7 @@ mod links;
 pub mod masks;
 mod parking;
 mod portals;
+mod reaching;
 pub mod reaping;
 pub mod recipients;
 mod rings;
@@ -110,6 +111,11 @@ impl Process {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
                 self.program.views.calls_to_follow = self.program.views.calls_to_follow.saturating_sub(1);
                 self.thread(tid)?.drop_kept_file();
+                if let Err(end) = self.check_owed_reads() {
+                    let tracee = &self.thread(tid)?.tracee;
+                    tracee.set_registers(tracee.registers()?.outside_call())?;
+                    return Err(end);
+                }
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
@@ -160,7 +166,7 @@ impl Process {
             }
             return self.proceed(tid, 0);
         }
-        // Not before, since a signal that was put aside is known again by the keeper's name on it.
+        // Not before, since a signal that was put aside has only now got its details back.
         disguise_cpu_timer(&tracee, signal)?;
         self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
         if disposition.action == Action::DumpCore {

@@ -1,4 +1,4 @@
-//! What a process learns of itself, and of the job's other processes, through /proc and the calls that reach into one.
+//! What a process learns of itself, and of the job's other processes, through /proc.
 //!
 //! The keeper sees every call of a deputy. At home it sees opens and reads only while it *follows* a process, stopping
 //! it at each call. That is dear, so it follows one for a few calls after it has opened a file that shows counters, which
@@ -10,21 +10,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::Registers;
+use roam_abi::opens::{Open, is_open};
 use roam_os::credentials::FileCredentials;
-use roam_os::procfs::{Fields, Stat, TICK_NS};
+use roam_os::procfs::{Stat, TICK_NS};
 use roam_os::tracee::Tracee;
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, ProcSample, State, View};
 use roam_protocol::{Pid, lease};
 use roam_stub::code;
-use roam_stub::layout::{MAX_THREADS, ZONE, deputy_bytes};
-use tokio::sync::oneshot;
+use roam_stub::layout::ZONE;
 
 use super::cpus::{CALLS_TO_READ, PATH_BYTES};
+use super::reaching::REACHED;
 use crate::process::Process;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::Thread;
-use crate::record::{Legacy, Mail, MoveOrder, Record};
+use crate::record::{Legacy, Mail, Record};
 use crate::trace::containers;
 use crate::trace::views::{self, BlockedCall, ProcFile, Read, Unread};
 use crate::trace::{control, signalfd};
@@ -33,9 +34,7 @@ use crate::trace::{control, signalfd};
 const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
 /// These cost about as much as the move that earns them.
 const CALLS_FOR_EACH_MOVE: u64 = 100;
-const ARRIVAL_LOOK: Duration = Duration::from_millis(100);
 const CATCHING_UP: &str = "its body is still catching up";
-const REACHED: &str = "it has its memory read or written by another process";
 
 pub struct TraceBudget {
     since: Instant,
@@ -70,9 +69,10 @@ async fn path_at(thread: &Tracee, address: u64) -> Option<Vec<u8>> {
     Some(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes().to_vec())
 }
 
-fn may_show_counters(path: &[u8]) -> bool {
-    let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
-    str::from_utf8(name).ok().and_then(View::named).is_some_and(View::has_counters)
+/// Whether it may name a file that shows a process's counters, or reaches its memory.
+fn may_differ_away(path: &[u8]) -> bool {
+    let name = str::from_utf8(path.rsplit(|byte| *byte == b'/').next().unwrap_or_default()).unwrap_or_default();
+    View::named(name).is_some_and(View::has_counters) || views::ONLY_AT_HOME.contains(&name)
 }
 
 fn is_kernels(path: &[u8]) -> bool {
@@ -94,6 +94,7 @@ impl Process {
             && !self.record.is_held_here()
             && (self.program.views.calls_to_follow > 0
                 || self.is_followed_for_filters()
+                || !self.program.owed_inputs.reads.is_empty()
                 || self.has_cause_to_follow() && has_budget())
     }
 
@@ -104,19 +105,23 @@ impl Process {
 
     /// For a thread that is entering a watched call. Only the result of an open, or of a receipt, will tell whether the file is under /proc.
     pub async fn watch_open(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
-        let address = match nr as i64 {
-            libc::SYS_open if self.role.is_native() => args[0],
-            libc::SYS_openat if self.role.is_native() => args[1],
-            _ if self.role.is_native() && self.job.has_spread.get() => {
+        let open = match Open::of(nr) {
+            Some(open) if self.role.is_native() => open,
+            None if self.role.is_native() && self.job.has_spread.get() => {
                 let thread = self.thread(tid)?;
                 thread.at_exit.stop_if(control::may_receive_descriptors(&thread.tracee, nr, args));
                 return Ok(());
             }
             _ => return Ok(()),
         };
-        let thread = self.thread(tid)?;
-        let path = path_at(&thread.tracee, address).await.unwrap_or_default();
-        thread.at_exit.stop_if(may_show_counters(&path));
+        // A link can give any name to a process's memory, and a write to that must not be lost.
+        let may_write_memory = self.job.has_spread.get() && !open.only_reads(args);
+        let (is_rewound, thread) = (!self.program.owed_inputs.is_empty(), self.thread(tid)?);
+        let path = match open.path {
+            Some(at) => path_at(&thread.tracee, args[at]).await.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        thread.at_exit.stop_if(may_differ_away(&path) || may_write_memory || is_rewound);
         let are_all_for_home = self.job.spec.recovery.is_some() || self.job.spec.options.is_confined();
         if are_all_for_home || is_kernels(&path) {
             self.record.facts.borrow_mut().opens_for_home += 1;
@@ -124,7 +129,7 @@ impl Process {
         // No row of `watched` has anything to do for a further such open, unless another stop or an interrupt comes first.
         let is_plain = self.threads.len() == 1 && self.filters.allow_keepers_calls() && !self.has_cause_to_follow();
         if is_plain && !are_all_for_home && self.job.cpus.is_none() {
-            self.thread(tid)?.tracee.pass_opens(|path| !may_show_counters(path) && !is_kernels(path));
+            self.thread(tid)?.tracee.pass_opens(|path| !may_differ_away(path) && !is_kernels(path));
         }
         Ok(())
     }
@@ -139,8 +144,9 @@ impl Process {
         // If its descriptors cannot be listed, it is followed all the same.
         let _ = self.review_following(&tracee);
         let Some(nr) = registers.call().filter(|_| registers.is_64_bit()) else { return Ok(()) };
-        // The kernel's own answer is the best that is left.
         let amended = self.amend_call(tid, nr, registers.args(), registers.result()).await;
+        ensure!(amended.is_ok() || !self.record.is_lost(), "it has ended");
+        // The kernel's own answer is the best that is left.
         match amended.ok().filter(|result| *result != registers.result()) {
             Some(result) => Ok(tracee.set_registers(Registers { rax: result as u64, ..registers })?),
             None => Ok(()),
@@ -150,9 +156,12 @@ impl Process {
     /// The result that a finished call would have had natively. After an error, it must be made again at home.
     pub async fn amend_call(&mut self, tid: Pid, nr: u64, args: [u64; 6], result: i64) -> anyhow::Result<i64> {
         let may_read = self.program.views.is_reader || self.role.is_native();
+        if let Some(open) = Open::of(nr) {
+            self.follow_input(tid, open, &args, result)?;
+        }
         match nr as i64 {
             _ if result < 0 => {}
-            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => self.note_descriptor(tid, result as i32).await,
+            _ if is_open(nr) => self.note_descriptor(tid, result as i32).await,
             libc::SYS_io_uring_setup => self.program.portals.note_ring(tid, result as i32),
             libc::SYS_pidfd_getfd => self.note_received(tid, vec![result as i32]).await?,
             libc::SYS_recvmsg | libc::SYS_recvmmsg => {
@@ -224,61 +233,6 @@ impl Process {
         match ProcFile::behind(tid, source as i32).filter(|file| file.pid == self.pid) {
             Some(file) => bail!("it is copying {}", file.path.display()),
             None => Ok(()),
-        }
-    }
-
-    /// For a native thread that is entering a call, which may reach into another process's memory.
-    pub async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
-        let target = match nr as i64 {
-            libc::SYS_prlimit64 => return self.before_limiting(tid, args).await,
-            libc::SYS_process_vm_readv | libc::SYS_process_vm_writev | libc::SYS_get_robust_list => args[0] as i32,
-            libc::SYS_process_madvise | libc::SYS_pidfd_getfd => {
-                Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32)).map_or(0, |info| info.number("Pid", 10) as i32)
-            }
-            _ => return,
-        };
-        if let Some(pid) = views::process_of(Pid(target)) {
-            self.force_home(pid, REACHED).await;
-        }
-    }
-
-    /// A process whose limit on memory leaves no room for its deputy could never come home, so it comes before it gets one.
-    async fn before_limiting(&mut self, tid: Pid, &[target, resource, new_limit, ..]: &[u64; 6]) {
-        let size = match resource as u32 {
-            libc::RLIMIT_AS => "VmSize",
-            libc::RLIMIT_DATA => "VmData",
-            libc::RLIMIT_NOFILE => return self.before_limiting_descriptors(tid, Pid(target as i32), new_limit).await,
-            _ => return,
-        };
-        let limit = self.threads.get(&tid).and_then(|thread| thread.tracee.read_words(new_limit).ok());
-        let subject = views::process_of(Pid(target as i32)).and_then(|pid| self.job.record(pid));
-        let Some(([soft], subject)) = limit.zip(subject.filter(|subject| subject.pid != self.pid)) else { return };
-        let status = match self.look(&subject, subject.pid, View::Status).await {
-            Ok(Some(sample)) => Fields::from_text(&sample.text),
-            _ => Fields::of(subject.pid.0, "status").unwrap_or_default(),
-        };
-        let deputy_bytes = deputy_bytes(status.number("Threads", 10).min(MAX_THREADS));
-        if soft.saturating_sub(deputy_bytes) >> 10 < status.number(size, 10) {
-            self.force_home(subject.pid, "another process has limited its memory to about what it has").await;
-        }
-    }
-
-    /// Brings another process of the job home until its next exec.
-    pub async fn force_home(&mut self, pid: Pid, reason: &str) {
-        let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
-        let reason = reason.to_owned();
-        record.facts.borrow_mut().needed_at_home = Some(reason.clone());
-        // A pre-copy from home is given up at the end of its round, and until then the memory is here.
-        let is_here = || !record.is_away() && (!record.is_moving() || record.copies.borrow().is_in_round());
-        if is_here() {
-            return;
-        }
-        let (asker, mut arrived) = oneshot::channel();
-        record.post(Mail::Move(MoveOrder { to: Ok(None), reason, asker: Some(asker) }));
-        // Two processes must not wait for each other. The one that was asked first goes on.
-        if self.record.facts.borrow().needed_at_home.is_none() || self.role.is_native() {
-            // It may get home for a reason of its own, and then wait for this process before it reads its mail.
-            while !is_here() && tokio::time::timeout(ARRIVAL_LOOK, &mut arrived).await.is_err() {}
         }
     }
 

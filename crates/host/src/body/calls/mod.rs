@@ -175,18 +175,22 @@ impl Body {
         match duty {
             Duty::Clock if self.must_await_second(nr) => self.put_off(tid, notice),
             Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, &notice).await? {
-                Some(EFAULT) if args[..2].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
+                Some(EFAULT) if args[..2].iter().any(|arg| self.is_partly_shared::<libc::rusage>(*arg)) => {
+                    self.refuse(tid, nr, AWKWARD)
+                }
                 Some(result) => self.answer_here(tid, result).await,
                 None => self.forward(tid, nr, args, Then::Unpack),
             },
-            Duty::Times if self.is_shared(args[0]) => self.refuse(tid, nr, AWKWARD),
+            Duty::Times if self.is_partly_shared::<libc::tms>(args[0]) => self.refuse(tid, nr, AWKWARD),
             Duty::Times => {
                 let [usage, _] = self.measure(tid).await?;
                 let usage = self.given_usage(tid, &notice, None, usage)?;
                 self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0], Box::new(usage)))
             }
             Duty::CpuTimer if !self.is_own_thread(tid) => self.refuse(tid, nr, "uses a CPU timer before its exec"),
-            Duty::CpuTimer if args[1..3].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
+            Duty::CpuTimer if args[1..3].iter().any(|arg| self.is_partly_shared::<libc::itimerval>(*arg)) => {
+                self.refuse(tid, nr, AWKWARD)
+            }
             Duty::CpuTimer => {
                 let result = self.set_cpu_timer(tid, args)?;
                 self.answer_here(tid, result).await

@@ -69,7 +69,8 @@ impl Body {
         let given_ns = seconds.checked_mul(NS_PER_S)?.checked_add(ns).filter(|_| ns < NS_PER_S)?;
         let now_ns = self.session.clock.read_ns(libc::CLOCK_MONOTONIC)?;
         let deadline_ns = if is_absolute { given_ns } else { now_ns.checked_add(given_ns)? };
-        let is_plain = !waits::time_left(nr, &args).is_some_and(|address| self.is_shared(address));
+        let is_plain =
+            !waits::time_left(nr, &args).is_some_and(|address| self.is_partly_shared::<libc::timespec>(address));
         (is_plain && deadline_ns <= now_ns + LONGEST_NS).then_some(deadline_ns)
     }
 

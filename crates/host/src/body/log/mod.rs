@@ -87,12 +87,12 @@ impl Log {
         }
     }
 
-    /// Whether a load from this semaphore is to find it empty without a trip: if that `is_known`, or in a replay if it was.
-    pub fn given_emptiness(&mut self, tid: Pid, address: u64, is_known: bool) -> bool {
+    /// Whether a load from this semaphore is to be answered without a trip: if that `is_known`, or in a replay if it was.
+    pub fn spares_load(&mut self, tid: Pid, address: u64, is_known: bool) -> bool {
         if let Self::Replayed(replay) = self {
-            return replay.take_emptiness(tid, address);
+            return replay.take_spared_load(tid, address);
         } else if is_known {
-            self.add(|| Entry::Input { tid, key: 0, value: Value::EmptySemaphore(address) });
+            self.add(|| Entry::Input { tid, key: 0, value: Value::SparedLoad(address) });
         }
         is_known
     }

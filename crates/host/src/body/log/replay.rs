@@ -230,10 +230,10 @@ impl Replay {
     }
 
     /// Such an entry follows the reply that told of it, so its thread has no turn to wait for.
-    pub(super) fn take_emptiness(&mut self, tid: Pid, address: u64) -> bool {
+    pub(super) fn take_spared_load(&mut self, tid: Pid, address: u64) -> bool {
         let pauses = self.entries.iter().take_while(|entry| matches!(entry, Entry::Computed(_))).count();
         let is_next = matches!(self.entries.get(pauses),
-            Some(&Entry::Input { tid: of, value: Value::EmptySemaphore(at), .. }) if (of, at) == (tid, address));
+            Some(&Entry::Input { tid: of, value: Value::SparedLoad(at), .. }) if (of, at) == (tid, address));
         is_next && (0..pauses).all(|_| self.pop_pause()) && self.pop().is_some()
     }
 

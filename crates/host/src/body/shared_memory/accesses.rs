@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use libc::{PROT_READ, PROT_WRITE};
-use roam_abi::cpu::Registers;
+use roam_abi::cpu::{PAGE, Registers};
 use roam_image::thread;
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
@@ -38,6 +38,8 @@ pub struct Pending {
     decoded: Decoded,
     /// The result of a bulk access that is complete. None for a word.
     bytes: Option<u64>,
+    /// See `Access::probe`.
+    has_probe: bool,
     /// It makes the thread a waiter of this semaphore, and home looks at the scope of that.
     awaited: Option<u64>,
 }
@@ -60,9 +62,9 @@ impl Body {
                     Access::Read(from) | Access::Copy { from, .. } => Some(from.end - from.start),
                     Access::Write(_, bytes) => Some(bytes.len() as u64),
                 };
-                let awaited = self.awaited_by(tid, &decoded);
+                let (awaited, has_probe) = (self.awaited_by(tid, &decoded), access.probe().is_some());
                 let request = Request::Access(access, awaited.map(|at| Sequel::Look(at + semaphore::SCOPE)));
-                self.ask(tid, request, Then::Access(Box::new(Pending { decoded, bytes, awaited })))
+                self.ask(tid, request, Then::Access(Box::new(Pending { decoded, bytes, has_probe, awaited })))
             }
             Err(reason) => self.cannot_share(tid, reason),
         }
@@ -72,11 +74,11 @@ impl Body {
     pub async fn finish_access(
         &mut self,
         tid: Pid,
-        Pending { decoded, bytes, awaited }: &Pending,
+        Pending { decoded, bytes, has_probe, awaited }: &Pending,
         (result, outputs): (i64, &Outputs),
         may_ask: bool,
     ) -> anyhow::Result<()> {
-        let tracee = self.tracee(tid)?;
+        let (tracee, result) = (self.tracee(tid)?, result.wrapping_sub((*has_probe).into()));
         let (registers, word, read) = (tracee.registers()?, result.to_le_bytes(), outputs.bytes());
         let after = match &decoded.effect {
             &Effect::String { size, count, fill } => {
@@ -97,7 +99,7 @@ impl Body {
             Effect::Store(_) | Effect::Set(..) => Some(Registers { rip: decoded.next_rip(), ..registers }),
         };
         if let Some(address) = awaited.filter(|_| may_ask) {
-            self.semaphores.note_waiter(tid, address, outputs.found_zero());
+            self.semaphores.note_waiter(tid, address, outputs.found_zero(), self.events);
         }
         match after {
             Some(after) => Ok(tracee.set_registers(after)?),
@@ -151,8 +153,13 @@ impl Body {
                 len = self.reach(start..start + len, needed) - start;
             }
         }
+        // An item that lies across the edge of a page could be copied in part, if the second page faults.
+        for start in [from, to].into_iter().filter(|start| reads && start % size != 0) {
+            len = len.min(PAGE - start % PAGE);
+        }
         let whole = |len: u64| len - len % size;
         let access = match (reads, fill) {
+            (true, _) if len < size => return Ok(Err(UNUSUAL)),
             (true, _) if writes => Access::Copy { from: from..from + whole(len.min(from.abs_diff(to).max(size))), to },
             (true, _) => Access::Read(from..from + whole(len)),
             _ if !writes => return Ok(Err(UNUSUAL)),

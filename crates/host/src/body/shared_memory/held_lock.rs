@@ -63,7 +63,7 @@ impl Body {
     /// For a thread that is about to load the value of this semaphore.
     pub(super) fn knows_empty(&mut self, tid: Pid, address: u64) -> bool {
         let is_known = self.was_just_empty(tid, address);
-        self.log.given_emptiness(tid, address, is_known)
+        self.log.spares_load(tid, address, is_known)
     }
 
     fn was_just_empty(&self, tid: Pid, address: u64) -> bool {

@@ -86,6 +86,11 @@ impl Body {
         self.touches_shared(address..address.saturating_add(1))
     }
 
+    /// Whether any byte of such a structure is, which may begin in private memory.
+    pub(super) fn is_partly_shared<T>(&self, address: u64) -> bool {
+        self.touches_shared(address..address.saturating_add(size_of::<T>() as u64))
+    }
+
     /// Whether a Ctrl-C could find a thread at a lock. On a busy host a long pause in its accesses does not rule that out.
     pub(super) fn is_near_access(&self) -> bool {
         let mut free = self.threads.values().filter(|thread| thread.unfinished.is_none()).peekable();
@@ -160,7 +165,7 @@ impl Body {
             |region: &Region| self.rights(region).is_none_or(|rights| rights.protection == region.protection);
         let regions = words.map(|word| self.regions.at(word).filter(|region| region.shared));
         let has_timeout = has_timeout && timeout != 0;
-        if regions.iter().all(Option::is_none) && !(has_timeout && self.is_shared(timeout)) {
+        if regions.iter().all(Option::is_none) && !(has_timeout && self.is_partly_shared::<libc::timespec>(timeout)) {
             return Ok(false);
         }
         let are_at_home = regions.iter().all(|region| region.as_ref().is_some_and(is_alike));
@@ -202,7 +207,9 @@ impl Body {
             return Ok(false);
         }
         let Some(count) = filter::watched_arguments(nr) else { return Ok(filter::is_stopped_on_disk(nr)) };
-        let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address) || self.is_covered(*address));
+        // None of the calls with several pointers takes a larger structure.
+        let is_shared = |at| if count > 1 { self.is_partly_shared::<libc::itimerval>(at) } else { self.is_shared(at) };
+        let is_given_shared = args[..count].iter().any(|address| is_shared(*address) || self.is_covered(*address));
         Ok(!match nr as i64 {
             libc::SYS_madvise | libc::SYS_getrandom
                 if self.touches_covered(args[0]..args[0].saturating_add(args[1])) =>

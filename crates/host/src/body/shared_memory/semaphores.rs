@@ -65,6 +65,8 @@ struct Waiter {
     address: u64,
     /// The semaphore's, which stays the same while it has a waiter.
     scope: u8,
+    /// `Body::events` at its latest reply.
+    told_at: u64,
 }
 
 /// An operation that has gone home.
@@ -100,9 +102,9 @@ impl Semaphores {
         Some(Operation { address: waiter.address, kind: Kind::Sleep(waiter) })
     }
 
-    pub(super) fn note_waiter(&mut self, tid: Pid, address: u64, is_private: bool) {
-        self.waiters
-            .insert(tid, Waiter { address, scope: if is_private { 0 } else { libc::FUTEX_PRIVATE_FLAG as u8 } });
+    pub(super) fn note_waiter(&mut self, tid: Pid, address: u64, is_private: bool, told_at: u64) {
+        let scope = if is_private { 0 } else { libc::FUTEX_PRIVATE_FLAG as u8 };
+        self.waiters.insert(tid, Waiter { address, scope, told_at });
     }
 }
 
@@ -115,6 +117,7 @@ impl Body {
         if let Some(waiter) =
             waiter.filter(|it| *range == (it.address + semaphore::SCOPE..it.address + semaphore::BYTES))
             && let Some(after) = load.after_plain_load(registers, &[waiter.scope])
+            && self.knows_scope(tid, waiter)
         {
             return Ok(tracee.set_registers(after).map(|()| true)?);
         }
@@ -162,6 +165,13 @@ impl Body {
         Ok(true)
     }
 
+    /// A move makes a body forget its waiters, and a replay may be past this load when it comes to the move. So the log has to
+    /// say whether the load went home, which it can only if that is the next thing after the reply.
+    fn knows_scope(&mut self, tid: Pid, waiter: Waiter) -> bool {
+        let is_known = !self.log.is_on() || self.events == waiter.told_at + 1;
+        self.log.spares_load(tid, waiter.address + semaphore::SCOPE, is_known)
+    }
+
     /// A thread that arrives in its sleep was counted as a waiter unseen. Besides a semaphore's waiter, only a condition variable's
     /// sleeps like this in glibc, and that word lies inside its object. A named semaphore's is the first of a page of its own.
     pub(in crate::body) fn suspect_waiters(&mut self, image: &Image) {
@@ -175,7 +185,7 @@ impl Body {
                 == (libc::SYS_futex, libc::FUTEX_WAIT_BITSET, 0)
                 && image.mappings.iter().any(is_its_page)
             {
-                self.semaphores.note_waiter(*tid, address, false);
+                self.semaphores.note_waiter(*tid, address, false, self.events);
             }
         }
     }
@@ -258,7 +268,8 @@ impl Body {
                 self.note_take(tid, address, value, is_undisturbed);
             }
         }
-        self.semaphores.waiters.extend(still_waiting.filter(|_| is_undisturbed).map(|waiter| (tid, waiter)));
+        let still_waiting = still_waiting.filter(|_| is_undisturbed);
+        self.semaphores.waiters.extend(still_waiting.map(|waiter| (tid, Waiter { told_at: self.events, ..waiter })));
         Ok(call_result)
     }
 

@@ -1,0 +1,135 @@
+//! The files and folders that a process has opened since its image.
+//!
+//! Once a program has opened its input, its user may put the next run's in that place. So a process is rewound only if each
+//! path still leads to the same bytes, and from then on it is *owed* them until it has read them for the second time.
+
+use std::collections::HashMap;
+use std::ffi::{CStr, OsStr};
+use std::fs::File;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use roam_abi::opens::Open;
+use roam_os::private_mounts;
+use roam_os::procfs::Fields;
+use roam_os::task::Task;
+use roam_os::tracee::Tracee;
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, openat2};
+
+use crate::files::mapped::Version;
+
+const MOST_PATHS: usize = 4096;
+
+#[derive(Clone, Default)]
+pub struct Inputs(HashMap<PathBuf, Input>);
+
+#[derive(Clone, Copy)]
+struct Input {
+    version: Version,
+    opens: u64,
+}
+
+/// What a process had read before it was rewound, and has yet to read again.
+#[derive(Default)]
+pub struct OwedInputs {
+    pub paths: Inputs,
+    pub reads: Vec<OwedRead>,
+}
+
+#[derive(Clone, Copy)]
+pub struct OwedRead {
+    pub descriptor: i32,
+    pub version: Version,
+    /// The position that settles it, if anything but the descriptor's close does.
+    pub until: Option<u64>,
+}
+
+impl OwedInputs {
+    pub fn is_empty(&self) -> bool {
+        self.paths.is_empty() && self.reads.is_empty()
+    }
+
+    /// Returns the descriptor of one that has changed, and otherwise forgets those that are settled.
+    pub fn review_reads(&mut self, process: &Task) -> Option<i32> {
+        let mut changed = None;
+        self.reads.retain(|&OwedRead { descriptor, version, until }| {
+            // In this order, so that all that lies before the position was read before the look at the file.
+            let position = position(process, descriptor);
+            let Some(now) = cached_version(process, descriptor).ok().filter(|now| now.is_of_same_file(&version)) else {
+                return false;
+            };
+            changed = changed.or((now.stamp() != version.stamp()).then_some(descriptor));
+            until.is_none_or(|until| position < until)
+        });
+        changed
+    }
+}
+
+impl Inputs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns false if a second run could not get the same at each open, or there is no room to remember this one.
+    pub fn add(&mut self, path: &Path, version: Version) -> bool {
+        if self.0.len() >= MOST_PATHS {
+            return false;
+        }
+        let input = self.0.entry(path.to_owned()).or_insert(Input { version, opens: 0 });
+        input.opens += 1;
+        input.version == version
+    }
+
+    /// Adds the opens that an earlier run had made, and this one had not got to. Returns false if the two disagree on a file.
+    pub fn add_all(&mut self, others: &Self) -> bool {
+        others.0.iter().all(|(path, other)| {
+            let input = self.0.entry(path.clone()).or_insert(Input { opens: 0, ..*other });
+            input.opens += other.opens;
+            input.version == other.version
+        })
+    }
+
+    /// What this open has to give, unless the first run had not got so far.
+    pub fn take(&mut self, path: &Path) -> Option<Version> {
+        let input = self.0.get_mut(path)?;
+        input.opens -= 1;
+        if input.opens == 0 { self.0.remove(path).map(|input| input.version) } else { Some(input.version) }
+    }
+
+    /// Waits for their file servers.
+    pub fn are_unchanged(&self, root: &File) -> bool {
+        let version = |path| {
+            let place = openat2(root, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::IN_ROOT)?;
+            private_mounts::status(place, AtFlags::STATX_FORCE_SYNC).map(Version::of)
+        };
+        self.0.iter().all(|(path, input)| version(path).is_ok_and(|version| version == input.version))
+    }
+}
+
+/// The path, from its root, of the open that the thread has just finished.
+pub fn opened_path(thread: &Tracee, open: Open, args: &[u64; 6]) -> Option<PathBuf> {
+    let mut bytes = vec![0; libc::PATH_MAX as usize];
+    let len = thread.read_some(args[open.path?], &mut bytes);
+    let path = Path::new(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()));
+    let start = match open.folder.map(|at| args[at] as i32) {
+        _ if path.is_absolute() => return Some(path.to_owned()),
+        None | Some(libc::AT_FDCWD) => "cwd".to_owned(),
+        Some(folder) => format!("fd/{folder}"),
+    };
+    Some(thread.task().ok()?.read_link(&start).ok()?.join(path))
+}
+
+/// What home's kernel last knew of the file behind a descriptor.
+pub fn cached_version(process: &Task, number: i32) -> io::Result<Version> {
+    private_mounts::status(process.descriptor_place(number)?, AtFlags::STATX_DONT_SYNC).map(Version::of)
+}
+
+pub fn position(process: &Task, number: i32) -> u64 {
+    Fields::of(process.tid(), &format!("fdinfo/{number}")).map_or(0, |info| info.number("pos", 10))
+}
+
+/// Whether the kernel makes up the file's bytes at each read.
+pub fn is_made_up(path: &Path) -> bool {
+    path.starts_with("/proc") || path.starts_with("/sys")
+}
