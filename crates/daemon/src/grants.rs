@@ -63,7 +63,8 @@ impl Daemon {
     }
 
     async fn ask_for_room(self: &Rc<Self>, job: &KeeperSpec, wish: Wish) -> Result<Reservation, String> {
-        let Wish { node, avoid, memory_bytes, yields_to_owner } = wish;
+        let Wish { node, avoid, memory_bytes, yields_to_owner, is_for_link } = wish;
+        let wanted = if is_for_link { Wanted::Link } else { Wanted::Reservation { memory_bytes, yields_to_owner } };
         let key = job.key;
         let hosts = match node {
             Some(node) if !job.may_use(&node) => return Err(format!("{node} is not among the job's hosts")),
@@ -71,7 +72,7 @@ impl Daemon {
             Some(node) if node == *self.node() => {
                 let number =
                     self.reserve_here(&node, key, memory_bytes).await.map_err(|refusal| refusal.to_string())?;
-                return Ok(Reservation { host: self.gossip.members.borrow().own().peer(), number });
+                return Ok(Reservation { host: self.gossip.members.borrow().own().peer(), number, is_draining: false });
             }
             Some(node) => vec![self.find_member(&node).await?],
             None => {
@@ -95,8 +96,9 @@ impl Daemon {
         };
         let mut refused = "no other node is up".to_owned();
         for host in hosts.into_iter().take(TRIES) {
-            match self.ask_host(&host, key, Wanted::Reservation { memory_bytes, yields_to_owner }).await {
-                Ok(Granted::Reservation(number)) => return Ok(Reservation { host, number }),
+            match self.ask_host(&host, key, wanted).await {
+                Ok(Granted::Reservation(number)) => return Ok(Reservation { host, number, is_draining: false }),
+                Ok(Granted::Link { is_draining }) => return Ok(Reservation { host, number: 0, is_draining }),
                 Ok(Granted::Grant(_)) => refused = format!("{} answered out of turn", host.node),
                 Err(refusal) => refused = format!("{} cannot take it: {refusal}", host.node),
             }
@@ -141,6 +143,10 @@ impl Daemon {
         cpu.fits(&self.spec.cpu.class()).map_err(Refusal::OtherCpu)?;
         match wanted {
             Wanted::Grant(claim) => self.grant(home, key, claim).map(Granted::Grant),
+            Wanted::Link => {
+                self.ensure_runner(key, home).await.map_err(Refusal::Failed)?;
+                Ok(Granted::Link { is_draining: self.placing.node.borrow().ledger.state() == NodeState::Draining })
+            }
             Wanted::Reservation { memory_bytes, yields_to_owner } => {
                 if yields_to_owner && self.placing.node.borrow().ledger.state() == NodeState::OwnerActive {
                     return Err(Refusal::Failed("its owner needs it".into()));

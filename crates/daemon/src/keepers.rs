@@ -244,9 +244,9 @@ impl Daemon {
         let mut told = None;
         loop {
             tokio::time::sleep(SILENCE_CHECK).await;
-            let is_cut_off = self.is_cut_off();
-            if told.replace(is_cut_off) != Some(is_cut_off) {
-                let _ = outbox.send(ToKeeper::CutOff(is_cut_off)).await;
+            let contact = self.contact();
+            if told.replace(contact) != Some(contact) {
+                let _ = outbox.send(ToKeeper::Contact(contact)).await;
             }
         }
     }

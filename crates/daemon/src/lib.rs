@@ -144,7 +144,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let state = state::State::open(&settings.state())?;
     cache::prepare(&settings.cache())?;
     let ports = ports::Ports::open(&settings, inherited)?;
-    let listeners = server::Listeners::bind(&settings, &identity, ports.peers()?)?;
+    let listeners = server::Listeners::bind(&settings, &identity, ports.peers()?, ports.loopback()?)?;
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();

@@ -48,12 +48,14 @@ pub enum Response {
 pub enum Wanted {
     Grant(Claim),
     Reservation { memory_bytes: u64, yields_to_owner: bool },
+    Link,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Granted {
     Grant(Grant),
     Reservation(u64),
+    Link { is_draining: bool },
 }
 
 pub struct Peers {

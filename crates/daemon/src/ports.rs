@@ -3,7 +3,7 @@
 //! A reload passes the sockets on across its `exec`. For a restart or a crash, systemd keeps copies of them.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use anyhow::{Result, anyhow};
@@ -14,6 +14,8 @@ use crate::{Settings, systemd, trouble};
 
 pub struct Ports {
     peers: OwnedFd,
+    /// By this the node reaches itself, if `peers` is bound to one address, which it may lose.
+    loopback: Option<OwnedFd>,
     gossip: OwnedFd,
     metrics: Option<OwnedFd>,
 }
@@ -26,10 +28,14 @@ impl Ports {
         let address = settings.listening_address();
         let (peers, gossip) = ((SocketType::STREAM, address), (SocketType::DGRAM, address));
         let metrics = settings.metrics().map(|address| (SocketType::STREAM, address));
+        let is_bound = !address.ip().is_unspecified() && !address.ip().is_loopback();
+        let loopback = is_bound.then(|| (SocketType::STREAM, (Ipv4Addr::LOCALHOST, address.port()).into()));
         let mut kept = Vec::new();
         for socket in inherited {
             match port_of(&socket) {
-                Some(port) if [Some(peers), Some(gossip), metrics].contains(&Some(port)) => kept.push((port, socket)),
+                Some(port) if [Some(peers), Some(gossip), loopback, metrics].contains(&Some(port)) => {
+                    kept.push((port, socket))
+                }
                 Some(port) => systemd::forget_socket(&name(port)),
                 None => {}
             }
@@ -45,6 +51,7 @@ impl Ports {
         Ok(Ports {
             peers: open(peers, "port")?,
             gossip: open(gossip, "port")?,
+            loopback: loopback.and_then(|port| open(port, "port").inspect_err(|error| tracing::warn!("{error}")).ok()),
             // A node that cannot be watched is still of use, so the daemon goes on without.
             metrics: metrics.and_then(|port| {
                 open(port, "metrics").inspect_err(|error| tracing::error!("there are no metrics: {error}")).ok()
@@ -54,6 +61,10 @@ impl Ports {
 
     pub fn peers(&self) -> io::Result<tokio::net::TcpListener> {
         listener(&self.peers)
+    }
+
+    pub fn loopback(&self) -> io::Result<Option<tokio::net::TcpListener>> {
+        self.loopback.as_ref().map(listener).transpose()
     }
 
     pub fn gossip(&self) -> io::Result<tokio::net::UdpSocket> {
@@ -66,7 +77,8 @@ impl Ports {
 
     /// To be called just before the `exec`, since any child would inherit them too.
     pub fn pass_on(&self) -> io::Result<()> {
-        let sockets = [&self.peers, &self.gossip].into_iter().chain(&self.metrics).map(AsFd::as_fd);
+        let sockets =
+            [&self.peers, &self.gossip].into_iter().chain(&self.loopback).chain(&self.metrics).map(AsFd::as_fd);
         sockets.into_iter().try_for_each(|socket: BorrowedFd| Ok(fcntl_setfd(socket, FdFlags::empty())?))
     }
 }

@@ -31,6 +31,7 @@ const REUNION: Duration = Duration::from_millis(400);
 pub struct Listeners {
     local: UnixListener,
     remote: FilteredListener,
+    loopback: Option<FilteredListener>,
     open_from: Instant,
 }
 
@@ -52,9 +53,15 @@ impl FilteredListener {
 }
 
 impl Listeners {
-    pub fn bind(settings: &Settings, identity: &Identity, remote: TcpListener) -> Result<Listeners> {
+    pub fn bind(
+        settings: &Settings,
+        identity: &Identity,
+        remote: TcpListener,
+        loopback: Option<TcpListener>,
+    ) -> Result<Listeners> {
         let (offset, mark) = link::mark_of_members(identity);
-        let remote = FilteredListener::new(remote, Exempt::SynWith(offset, mark))?;
+        let filtered = |listener| FilteredListener::new(listener, Exempt::SynWith(offset, mark));
+        let (remote, loopback) = (filtered(remote)?, loopback.map(filtered).transpose()?);
         let path = settings.socket();
         // In one step, so that a command never finds the socket missing, or closed to it.
         let (restarted, draft) = (path.exists(), path.with_extension("new"));
@@ -69,20 +76,30 @@ impl Listeners {
             io::Result::Ok(listener)
         };
         let local = bind().with_context(|| format!("listening on {}", path.display()))?;
-        Ok(Listeners { local, remote, open_from: Instant::now() + if restarted { REUNION } else { Duration::ZERO } })
+        Ok(Listeners {
+            local,
+            remote,
+            loopback,
+            open_from: Instant::now() + if restarted { REUNION } else { Duration::ZERO },
+        })
     }
 }
 
 impl Daemon {
     pub async fn serve(self: Rc<Self>, listeners: Listeners) {
-        let Listeners { local, remote, open_from } = listeners;
+        let Listeners { local, remote, loopback, open_from } = listeners;
         let user = async || {
             let (socket, _) = local.accept().await?;
             let (credentials, halves) = (socket.peer_cred(), local::split_refusing_descriptors(socket)?);
             let credentials = credentials?;
             Ok((Source::User(self.users.last_known_account(credentials.uid())), (credentials, halves)))
         };
-        let peer = async || remote.accept().await;
+        let peer = async || {
+            tokio::select! {
+                accepted = remote.accept() => accepted,
+                Some(accepted) = async { Some(loopback.as_ref()?.accept().await) } => accepted,
+            }
+        };
         let local = accept_all(user, |socket, place| self.clone().greet_local(socket, place, open_from));
         let remote = async {
             sleep_until(open_from).await;

@@ -10,7 +10,7 @@ use roam_protocol::limits::{HomeLoad, Surroundings};
 use roam_protocol::listing::NodeState;
 use roam_protocol::local::KeeperSpec;
 use roam_protocol::placement::Report;
-use roam_protocol::rejoin::Isolation;
+use roam_protocol::rejoin::{Contact, Isolation};
 
 use crate::Daemon;
 
@@ -35,8 +35,8 @@ impl Daemon {
         self.gauge.isolation.borrow_mut().hear(self.now(), self.gossip.members.borrow().up().nth(1).is_some());
     }
 
-    pub fn is_cut_off(&self) -> bool {
-        self.gauge.isolation.borrow().is_cut_off(self.now())
+    pub fn contact(&self) -> Contact {
+        self.gauge.isolation.borrow().contact(self.now())
     }
 
     pub async fn surroundings(&self, job: &KeeperSpec) -> Surroundings {

@@ -64,6 +64,7 @@ fn hear(input: &mut &[u8], now: Duration, placer: &mut Node, members: &mut Membe
                 let _ = cpu.fits(&cpu);
                 let _ = match wanted {
                     Wanted::Grant(claim) => placer.ledger.claim(now, key, &report.node, claim).map(drop),
+                    Wanted::Link => Ok(()),
                     Wanted::Reservation { memory_bytes, .. } => {
                         placer.ledger.reserve(now, key, &report.node, memory_bytes).map(drop)
                     }

@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashSet, VecDeque};
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -35,6 +36,7 @@ const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A listing waits this long for a host, and then shows its last report.
 const USAGE_PATIENCE: Duration = Duration::from_millis(25);
 const SEEKING_PAUSE: Duration = Duration::from_secs(1);
+const DRAIN_LOOK_PERIOD: Duration = Duration::from_secs(5);
 const MOST_FILES_AT_ONCE: usize = 32;
 
 /// Reserves room on `node`, or on any node but `avoid`, and makes sure of a link to it.
@@ -44,11 +46,11 @@ pub async fn reserve(
     avoid: Option<NodeId>,
     bytes: u64,
 ) -> anyhow::Result<ReservedHost> {
-    reserve_as(job, Wish { node, avoid: Vec::from_iter(avoid), memory_bytes: bytes, yields_to_owner: false }).await
+    reserve_as(job, Wish { node, avoid: Vec::from_iter(avoid), memory_bytes: bytes, ..Wish::default() }).await
 }
 
 pub async fn reserve_as(job: &Arc<Job>, wish: Wish) -> anyhow::Result<ReservedHost> {
-    let Reservation { host, number } = job.reserve(wish).await?;
+    let Reservation { host, number, .. } = job.reserve(wish).await?;
     connect(job, host, number).await
 }
 
@@ -123,6 +125,7 @@ impl Listener {
             let error = tokio::select! {
                 error = listener.listen(link) => error,
                 error = listener.check() => error,
+                never = listener.follow_drain() => match never {},
                 error = listener.send_pieces() => error.into(),
                 error = listener.job.cache.serve(&listener.host.cache) => error.into(),
             };
@@ -148,9 +151,7 @@ impl Listener {
         // A link that fails starts a search of its own.
         while holder.needs_link() {
             tokio::time::sleep(SEEKING_PAUSE).await;
-            if let Ok(Reservation { host, number }) =
-                job.reserve(Wish { node: Some(node.clone()), ..Wish::default() }).await
-            {
+            if let Ok(Reservation { host, number, .. }) = job.reserve(Wish::for_link(node.clone())).await {
                 return drop(connect(&job, host, number).await);
             }
         }
@@ -187,6 +188,20 @@ impl Listener {
         }
     }
 
+    /// Images keep the job's runner on the node, and so keep that from ever being empty. No grant tells a job without guests there.
+    async fn follow_drain(&self) -> Infallible {
+        let Host { holder, peer, .. } = &*self.host;
+        loop {
+            tokio::time::sleep(DRAIN_LOOK_PERIOD).await;
+            if (holder.image_count() > 0 || holder.is_draining())
+                && peer.node != *self.job.home()
+                && let Ok(answer) = self.job.reserve(Wish::for_link(peer.node.clone())).await
+            {
+                holder.set_draining(answer.is_draining);
+            }
+        }
+    }
+
     async fn wait_out_lease(&self) {
         while self.host.has_lease() && self.guests().next().is_some() {
             self.fail_moves();
@@ -196,8 +211,8 @@ impl Listener {
 
     /// A host welcomes a new link only when the bodies of the old one have been killed. That is all that this one is for.
     async fn link_anew(&self) -> anyhow::Result<()> {
-        let wish = Wish { node: Some(self.host.peer.node.clone()), ..Wish::default() };
-        let Reservation { host, number } = self.job.reserve(wish).await?;
+        let wish = Wish::for_link(self.host.peer.node.clone());
+        let Reservation { host, number, .. } = self.job.reserve(wish).await?;
         let (host, _link) = self.job.links.open(host, self.job.next_number())?;
         host.reserved(number).await.map(drop)
     }

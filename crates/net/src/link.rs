@@ -4,7 +4,7 @@
 //!
 //! A member's connection also has the cluster's tag in its SYN, by which a kernel can tell it from a flood.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 use std::{fmt, io};
@@ -130,7 +130,13 @@ async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<S
         Door::Charter => (Knock::Charter(cluster).preamble(), None),
         Door::Renewal => (Knock::Renewal(cluster).preamble(), None),
     };
-    let mut tcp = connect(peer.address, first).await?;
+    // A node loses its address with its link, just when it needs its own runner for replays.
+    let own = async { connect((Ipv4Addr::LOCALHOST, peer.address.port()).into(), first).await.ok() };
+    let mut tcp = match if peer.node == *identity.node() && !peer.address.ip().is_loopback() { own.await } else { None }
+    {
+        Some(tcp) => tcp,
+        None => connect(peer.address, first).await?,
+    };
     if let Some(second) = second {
         knock(&mut tcp, second).await?;
     }

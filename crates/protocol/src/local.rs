@@ -256,6 +256,14 @@ pub struct Wish {
     pub memory_bytes: u64,
     /// A host that is sending its guests away must refuse.
     pub yields_to_owner: bool,
+    /// It wants only the job's runner there, which a host grants even if it is full or draining.
+    pub is_for_link: bool,
+}
+
+impl Wish {
+    pub fn for_link(node: NodeId) -> Self {
+        Self { node: Some(node), is_for_link: true, ..Self::default() }
+    }
 }
 
 /// Why a wish was refused.
@@ -272,6 +280,7 @@ pub struct NoRoom {
 pub struct Reservation {
     pub host: Peer,
     pub number: u64,
+    pub is_draining: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -318,8 +327,7 @@ pub enum ToKeeper {
     /// Those of all other nodes.
     SpareCores(u32),
     Surroundings(Surroundings),
-    /// Whether all other nodes, of which there are several, have fallen silent.
-    CutOff(bool),
+    Contact(crate::rejoin::Contact),
 }
 
 /// News for the job's placement policy.

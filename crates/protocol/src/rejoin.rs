@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// Once home reaches one node, it reaches within this time all that are up.
 pub const RELINKING: Duration = Duration::from_secs(10);
 /// Hosts that fall silent together, while home reaches others, are waited for as long as a switch may take to restart.
@@ -104,10 +106,32 @@ impl Wait {
     }
 }
 
+/// What a daemon hears of the other nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    /// Nobody since its start.
+    #[default]
+    NoneYet,
+    AtMostOne,
+    Several,
+    /// It had several, and all have fallen silent.
+    CutOff,
+}
+
+impl Contact {
+    /// For a keeper, which may have heard more from an earlier daemon than the present one knows.
+    pub fn after(self, earlier: Self) -> Self {
+        match (self, earlier) {
+            (Self::NoneYet, Self::Several | Self::CutOff) => Self::CutOff,
+            _ => self,
+        }
+    }
+}
+
 /// Whether a node is cut off, as its daemon sees that. One that loses its only peer cannot tell, and blames the peer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Isolation {
-    heard: Duration,
+    heard: Option<Duration>,
     had_several: bool,
     /// After an outage it takes until then for members to count as up again.
     settled: Duration,
@@ -118,11 +142,20 @@ impl Isolation {
         if self.is_cut_off(now) {
             self.settled = now + RELINKING;
         }
-        (self.heard, self.had_several) = (now, are_several_up || now < self.settled);
+        (self.heard, self.had_several) = (Some(now), are_several_up || now < self.settled);
     }
 
     pub fn is_cut_off(&self, now: Duration) -> bool {
-        self.had_several && now >= self.heard + CUT_OFF_AFTER
+        self.had_several && self.heard.is_some_and(|heard| now >= heard + CUT_OFF_AFTER)
+    }
+
+    pub fn contact(&self, now: Duration) -> Contact {
+        match (self.heard, self.had_several) {
+            (None, _) => Contact::NoneYet,
+            _ if self.is_cut_off(now) => Contact::CutOff,
+            (_, true) => Contact::Several,
+            (_, false) => Contact::AtMostOne,
+        }
     }
 }
 
@@ -155,6 +188,14 @@ mod tests {
         assert!(!isolation.is_cut_off(time(60)) && isolation.is_cut_off(time(64)));
         (61..=70).for_each(|second| isolation.hear(time(second), false));
         assert!(!isolation.is_cut_off(time(100)));
+    }
+
+    #[test]
+    fn a_new_daemon_that_hears_nobody_is_cut_off_if_the_old_one_had_several_peers() {
+        let told = Isolation::default().contact(Duration::from_secs(1));
+        assert_eq!(told.after(Contact::CutOff), Contact::CutOff);
+        assert_eq!(told.after(Contact::Several), Contact::CutOff);
+        assert_ne!(told.after(Contact::AtMostOne), Contact::CutOff);
     }
 
     #[test]

@@ -49,9 +49,9 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
             Incoming::Message(ToKeeper::Surroundings(around), _) => {
                 tokio::task::spawn_local(limit::tell_terminal(job.clone(), around));
             }
-            Incoming::Message(ToKeeper::CutOff(is_so), _) => {
-                job.reports.is_home_cut_off.set(is_so);
-                job.links.outages().set_cut_off(is_so);
+            Incoming::Message(ToKeeper::Contact(contact), _) => {
+                job.links.outages().note_contact(contact);
+                job.reports.is_home_cut_off.set(job.links.outages().is_home_cut_off());
             }
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
             Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {

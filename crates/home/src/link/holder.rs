@@ -28,6 +28,7 @@ struct State {
     life: Option<u64>,
     /// Home waits for the present link to outlast an outage.
     is_silent: bool,
+    is_draining: bool,
     /// The later images that it keeps, and who waits to hear that it has one.
     images: HashMap<Epoch, Option<oneshot::Sender<Answer>>>,
     /// The node's life before each silence that is yet to be explained.
@@ -71,6 +72,14 @@ impl Holder {
     pub fn is_in_reach(&self) -> bool {
         let state = self.0.lock();
         state.life.is_some() && !state.is_silent
+    }
+
+    pub fn set_draining(&self, is_draining: bool) {
+        self.0.lock().is_draining = is_draining;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.0.lock().is_draining
     }
 
     pub fn image_count(&self) -> usize {

@@ -75,9 +75,9 @@ impl StoredPages {
         Self { file, key, copies }
     }
 
-    /// For good, or for now.
-    pub fn has_lost_a_copy(&self) -> bool {
-        self.in_reach().count() < self.copies.len()
+    /// Whether one is lost, for good or for now, or is on a node that is to be emptied.
+    pub fn lacks_a_copy(&self) -> bool {
+        self.in_reach().filter(|copy| !copy.host.holder.is_draining()).count() < self.copies.len()
     }
 
     /// Whether there may be a copy, but none can be fetched now.

@@ -2,16 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use roam_net::frame;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door, Stream};
 use roam_net::resumable::{Health, Resumable};
+use roam_os::locked::Locked;
 use roam_protocol::lease::RENEWAL_NS;
 use roam_protocol::link::Purpose;
-use roam_protocol::rejoin::{Outage, Wait};
+use roam_protocol::rejoin::{Contact, Outage, Wait};
 use roam_protocol::{JobKey, Peer};
 use tokio::time::{sleep, timeout};
 
@@ -23,8 +23,7 @@ const ANSWER_LIMIT_BYTES: usize = 16;
 pub struct Outages {
     /// The site's limit on a wait.
     longest: Duration,
-    /// As the daemon last told.
-    is_home_cut_off: AtomicBool,
+    contact: Locked<Contact>,
     /// Each link holds a reference to the first, and to the second while its host is doubted.
     linked: Arc<()>,
     doubted: Arc<()>,
@@ -44,8 +43,12 @@ impl Outages {
         Self { longest, ..Self::default() }
     }
 
-    pub fn set_cut_off(&self, is_so: bool) {
-        self.is_home_cut_off.store(is_so, Relaxed);
+    pub fn note_contact(&self, contact: Contact) {
+        self.contact.update(|earlier| contact.after(earlier));
+    }
+
+    pub fn is_home_cut_off(&self) -> bool {
+        self.contact.get() == Contact::CutOff
     }
 
     pub(super) fn vigil(&self) -> Vigil<'_> {
@@ -54,7 +57,7 @@ impl Outages {
 
     fn current(&self) -> Option<Outage> {
         let [doubted, linked] = [&self.doubted, &self.linked].map(|links| Arc::strong_count(links) - 1);
-        Outage::of(self.is_home_cut_off.load(Relaxed), doubted, linked)
+        Outage::of(self.is_home_cut_off(), doubted, linked)
     }
 }
 

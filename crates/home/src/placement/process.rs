@@ -182,6 +182,11 @@ impl Placing {
         self.record.is_held_here() && self.job.balancer.consult(|policy, _| policy.is_held_as_newborn(self.record.pid))
     }
 
+    pub fn is_held_for_core_limit(&self) -> bool {
+        self.record.is_held_here()
+            && self.job.balancer.consult(|policy, _| policy.is_held_for_core_limit(self.record.pid))
+    }
+
     pub fn has_turn(&self) -> bool {
         let is_plain_guest = self.record.is_away() && !self.is_queuing.get();
         !is_plain_guest && self.job.balancer.consult(|policy, _| policy.has_turn(self.record.pid))

@@ -81,7 +81,8 @@ impl Search {
             let (before_ns, began) = (used_ns(), Instant::now());
             sleep(LONGEST_PAUSES.0).await;
             let speed = (used_ns() - before_ns) / began.elapsed().as_nanos() as f32;
-            let wish = Wish { node: None, avoid: self.avoid.clone(), memory_bytes, yields_to_owner: true };
+            let wish =
+                Wish { node: None, avoid: self.avoid.clone(), memory_bytes, yields_to_owner: true, is_for_link: false };
             if self.is_worth_beginning_again(speed, used_ns() / logged_ns as f32)
                 && let Ok(to) = hosts::reserve_as(job, wish).await
             {
@@ -104,7 +105,11 @@ impl Search {
         memory_bytes: u64,
     ) -> anyhow::Result<ReservedHost> {
         let ask = async |node, avoid: &[NodeId]| {
-            hosts::reserve_as(job, Wish { node, avoid: avoid.to_vec(), memory_bytes, yields_to_owner: true }).await
+            hosts::reserve_as(
+                job,
+                Wish { node, avoid: avoid.to_vec(), memory_bytes, yields_to_owner: true, is_for_link: false },
+            )
+            .await
         };
         for _ in (0..WANTED_TRIES).filter(|_| wanted.is_some()) {
             match ask(wanted.clone(), &[]).await {

@@ -123,7 +123,7 @@ impl Process {
         let computed = Duration::from_nanos(report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
         let is_urgent = start.log.has_gap()
             || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes)
-            || start.stored.as_ref().is_some_and(|stored| stored.has_lost_a_copy());
+            || start.stored.as_ref().is_some_and(|stored| stored.lacks_a_copy());
         let needs_relief = start.files.burden.is_some();
         let is_time = computed >= period && waited >= start.schedule.pause();
         let is_early = start.early_image_at().is_some_and(|at| at <= Instant::now());
@@ -198,7 +198,8 @@ impl Process {
 /// Only hosts that the job already has are asked, those with the fewest images first. One copy at home is as good as two.
 async fn store(job: &Arc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64) -> anyhow::Result<StoredPages> {
     let file = original.confirmed(bytes).await?;
-    let is_other = |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node);
+    let is_other =
+        |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node) && !host.holder.is_draining();
     let mut others: Vec<_> = job.hosts.borrow().values().filter(is_other).cloned().collect();
     others.sort_by_key(|host| host.holder.image_count());
     others.truncate(if others.len() < COPIES { 0 } else { MOST_ASKED });

@@ -16,6 +16,7 @@ use roam_protocol::listing::EventKind;
 use roam_protocol::replay::{Manner, ReplayPlan};
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::Instant;
 
 use super::Process;
 use super::later_images::Schedule;
@@ -30,6 +31,7 @@ use crate::placement::replay::{Search, await_lack_of_room};
 use crate::record::{Mail, Record};
 use crate::recovery::descriptors::SharedChannels;
 use crate::recovery::effects::Effects;
+use crate::recovery::watchdog::{Stall, Watchdog};
 use crate::recovery::{Log, Reader};
 
 /// A replay may take twice the CPU time that is in the log, and this much more.
@@ -81,6 +83,7 @@ struct Attempt {
     has_begun: bool,
     /// Looks for a host: for the next replay, or for one that is at home.
     seeking: JoinSet<()>,
+    watchdog: Watchdog,
 }
 
 /// One replay is tried first, since only that gives back the time that was lost to work which is ended by a clock.
@@ -247,6 +250,7 @@ impl Process {
             stage,
             has_begun,
             seeking,
+            watchdog: Watchdog::new(),
         });
         self.look_for_host();
     }
@@ -258,6 +262,7 @@ impl Process {
         let (search, wanted, found) = (attempt.search.clone(), attempt.wanted.take(), attempt.found.take());
         let (strikes, stored) = (strikes.clone(), start.stored.clone());
         (attempt.stage, attempt.seeking) = (Stage::Searching, JoinSet::new());
+        attempt.watchdog.feed();
         attempt.seeking.spawn_local(async move {
             point("recovering", record.pid).await;
             let to = async {
@@ -320,6 +325,35 @@ impl Process {
             body.order(Order::End(self.pid));
             attempt.search.avoid(body.node().clone());
             attempt.stage = Stage::Ending;
+        }
+    }
+
+    /// A search for a host has deadlines of its own.
+    pub fn next_replay_look(&self) -> Option<Instant> {
+        let attempt = self.recovery.attempt.as_ref().filter(|it| !matches!(it.stage, Stage::Searching))?;
+        self.record.is_away().then_some(attempt.watchdog.next_look)
+    }
+
+    pub fn look_at_replay(&mut self) {
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
+        let Some(body) = self.record.live() else { return };
+        let (report, node) = (body.report.get(), body.node());
+        let is_stopped = self.threads.values().any(|thread| thread.tracee.is_job_stopped());
+        if is_stopped || report.is_paused || self.record.hold.get().is_some() || self.record.is_cut_off() {
+            attempt.watchdog.feed();
+        }
+        let image_bytes = if attempt.has_begun { 0 } else { start.replay_bytes(&self.record) };
+        match (attempt.watchdog.look([report.usage.cpu_ns, report.resident_bytes], image_bytes), &attempt.stage) {
+            (None, _) => {}
+            (Some(_), Stage::Ending) => self.fail_recovery(&anyhow!("{node} does not end its last replay")),
+            (Some(Stall::GiveUp), _) => self.fail_recovery(&anyhow!("its replays stood still, lastly on {node}")),
+            (Some(Stall::BeginAgain), _) => {
+                body.order(Order::End(self.pid));
+                attempt.search.avoid(node.clone());
+                attempt.stage = Stage::Ending;
+                let reason = "its replay stood still, and begins again".to_owned();
+                self.job.announce(EventKind::Recovering, self.pid, Some(node.clone()), None, reason);
+            }
         }
     }
 
@@ -430,6 +464,7 @@ impl Process {
                 let cache = self.job.cache.clone();
                 let read = spawn_blocking(move || (reader.next(&cache), reader)).await.expect("it does not panic");
                 (attempt.stage, attempt.has_begun) = (Stage::Replaying(read.1), true);
+                attempt.watchdog.feed();
                 match read.0 {
                     Ok(entries) => self.order(Order::Replay(entries.into())),
                     Err(why) => self.fail_recovery(&why),

@@ -20,6 +20,8 @@ pub enum Timer {
     LookWhileHeld,
     Move,
     Image,
+    /// Whether a replay still gets anywhere.
+    Replay,
     /// A round of pre-copy has to slow the process down, or to end.
     Round,
     CpuLimit,
@@ -40,7 +42,7 @@ pub enum Rank {
 }
 
 /// Of the timers of one rank that are due, the first goes first.
-const TIMERS: [(Timer, Rank); 14] = [
+const TIMERS: [(Timer, Rank); 15] = [
     (Timer::CatchUp, Rank::Always),
     (Timer::BriefWake, Rank::Always),
     (Timer::CtrlC, Rank::Always),
@@ -54,6 +56,7 @@ const TIMERS: [(Timer, Rank); 14] = [
     (Timer::Image, Rank::Idle),
     (Timer::Round, Rank::Idle),
     // Polls, for what no event tells of.
+    (Timer::Replay, Rank::Idle),
     (Timer::CpuLimit, Rank::Idle),
     (Timer::Passing, Rank::Idle),
     (Timer::FatalSignalPoll, Rank::Idle),
@@ -97,6 +100,7 @@ impl Process {
                 self.placing.due.filter(|_| is_free())
             }
             Timer::Image => self.next_image_check(),
+            Timer::Replay => self.next_replay_look(),
             Timer::Round => self.next_in_round(),
             Timer::CpuLimit => self.cpu_watch.due(),
             Timer::Passing => self.program.passing.first().map(|passing| passing.deadline),
@@ -121,6 +125,7 @@ impl Process {
             Timer::LookWhileHeld => self.look_while_held()?,
             Timer::Move => Box::pin(self.consider_moving()).await?,
             Timer::Image => Box::pin(self.consider_image()).await?,
+            Timer::Replay => self.look_at_replay(),
             Timer::Round => Box::pin(self.throttle()).await?,
             Timer::CpuLimit => self.cpu_watch.check(&self.record, self.any_thread())?,
             Timer::Passing => self.finish_passing(|passing| passing.deadline <= Instant::now())?,

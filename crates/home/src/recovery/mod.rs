@@ -7,6 +7,7 @@ pub mod effects;
 pub mod inputs;
 pub mod jvm_counters;
 mod store;
+pub mod watchdog;
 
 use std::collections::{HashMap, VecDeque};
 use std::marker::PhantomData;

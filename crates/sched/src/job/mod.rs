@@ -512,6 +512,10 @@ impl Scheduler {
         )
     }
 
+    pub fn is_held_for_core_limit(&self, pid: Pid) -> bool {
+        self.table.get(pid).is_some_and(|process| process.held_for() == Some(Reason::CoreLimit))
+    }
+
     /// The part of its full speed that a process can expect if it stays where it is.
     pub fn speed_in_place(&self, pid: Pid) -> f32 {
         let place = self.table.get(pid).and_then(|process| Some((process, self.sites.get(&process.place)?)));

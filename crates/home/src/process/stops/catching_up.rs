@@ -341,6 +341,7 @@ impl Process {
         self.note_debt();
         let (Some(it), now) = (&mut self.catch_up.under_way, Instant::now()) else { return Ok(()) };
         let (tid, signals, owed) = (it.tid, it.all_signals(), it.owed);
+        let lacks_only_a_core = || self.placing.is_held_as_newborn() || self.placing.is_held_for_core_limit();
         let is_over = match &mut it.stage {
             // One that placement has let go has a core of its own.
             Stage::Waiting { .. } if it.ticket.is_called() || !self.record.is_held_here() => {
@@ -362,7 +363,7 @@ impl Process {
                 (*next_look, *unready_at_ns) = (now + POLL, if is_ready { *unready_at_ns } else { cpu_ns });
                 // One that waits for memory, a full pipe or a lock would only keep the line waiting too.
                 let is_stuck = || match self.threads.get(&tid).is_some_and(Thread::is_held) {
-                    true => self.record.is_held_here() && !self.placing.is_held_as_newborn(),
+                    true => self.record.is_held_here() && !lacks_only_a_core(),
                     false => is_in_state(tid, &["S"]),
                 };
                 let is_kept_from_cpu = || {
@@ -381,8 +382,8 @@ impl Process {
         if is_over {
             return self.send_next_signal().map(drop);
         }
-        // An exec, or the end of a heavy start, has it held anew.
-        if has_turn && self.placing.is_held_as_newborn() {
+        // An exec, the end of a heavy start or the job's limit on cores has it held anew.
+        if has_turn && lacks_only_a_core() {
             self.placing.wake();
             if !self.record.is_held_here() {
                 self.record.post(Mail::Holding);
