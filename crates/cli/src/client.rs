@@ -9,10 +9,10 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use roam_net::frame;
 use roam_net::local::{self, MESSAGE_LIMIT_BYTES, REQUEST_LIMIT_BYTES};
-use roam_protocol::listing::printable;
+use roam_protocol::listing::{NodeRow, printable};
 use roam_protocol::local::{Hello, Reply, Request};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, recv};
@@ -23,7 +23,7 @@ const TRIES: u32 = 3;
 const HUNG_UP: &str = "the daemon stopped before it had answered; try again when it is back";
 
 /// Once a command has had a reply, it is too late to start it over.
-static HAS_BEEN_ANSWERED: AtomicBool = AtomicBool::new(false);
+static MAY_START_OVER: AtomicBool = AtomicBool::new(true);
 
 /// An error that a restart of the daemon would explain.
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +51,7 @@ impl Client {
     pub fn reply(&mut self) -> Result<Reply> {
         let mut program = None;
         let body = self.read_frame(&mut program).map_err(|_| DaemonAway(HUNG_UP.into()))?;
-        if !HAS_BEEN_ANSWERED.swap(true, Ordering::Relaxed)
+        if MAY_START_OVER.swap(false, Ordering::Relaxed)
             && let Some(program) = program
             && rustix::net::sockopt::socket_peercred(&self.0)?.uid.is_root()
         {
@@ -70,6 +70,21 @@ impl Client {
         let mut body = vec![0; frame::length(header, MESSAGE_LIMIT_BYTES)?];
         self.0.read_exact(&mut body).map(|()| body)
     }
+}
+
+pub fn nodes() -> Result<Vec<NodeRow>> {
+    match Client::ask(Request::Nodes)?.reply()? {
+        Reply::Nodes(nodes) => Ok(nodes),
+        _ => bail!("the daemon answered out of turn"),
+    }
+}
+
+/// For a command that can do without a daemon, and so neither waits long for it nor becomes its version.
+pub fn nodes_if_told() -> Vec<NodeRow> {
+    MAY_START_OVER.store(false, Ordering::Relaxed);
+    let (sender, answer) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(nodes().unwrap_or_default()));
+    answer.recv_timeout(RESTART_PATIENCE).unwrap_or_default()
 }
 
 fn connect() -> Result<UnixStream> {

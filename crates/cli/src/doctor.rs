@@ -4,18 +4,13 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use roam_daemon::doctor::{self, Verdict};
-use roam_protocol::local::{Reply, Request};
 
-use crate::client::Client;
+use crate::client;
 
 pub fn run(config: Option<PathBuf>, json: bool) -> Result<ExitCode> {
-    let nodes = Client::ask(Request::Nodes).and_then(|mut client| match client.reply()? {
-        Reply::Nodes(nodes) => Ok(nodes),
-        _ => bail!("the daemon answered out of turn"),
-    });
-    let (findings, out) = (doctor::examine(config, nodes)?, &mut io::stdout().lock());
+    let (findings, out) = (doctor::examine(config, client::nodes())?, &mut io::stdout().lock());
     if json {
         writeln!(out, "{}", serde_json::to_string(&findings)?)?;
     } else {

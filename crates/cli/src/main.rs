@@ -203,7 +203,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Drain { shutdown: false } => listings::print(Request::Drain(true), false)?,
         Command::Undrain { resume: true } => listings::print(Request::Resume, false)?,
         Command::Undrain { resume: false } => listings::print(Request::Drain(false), false)?,
-        Command::Enrolment(command) => command.run()?,
+        Command::Enrolment(command) => command.run(client::nodes_if_told)?,
         Command::Doctor { config, format } => return doctor::run(config, format.json),
         Command::TryConfinement => doctor::try_confinement()?,
         Command::Completions { shell } => manual::completions(Cli::command(), shell)?,

@@ -36,7 +36,7 @@ impl Daemon {
     pub async fn follow_address(self: Rc<Self>) {
         // An address that the machine has never had was learnt from a peer, and may be translated on the way.
         let mut last_held = None;
-        while self.settings.address.is_none() {
+        while self.settings.address().is_none() {
             let own = self.gossip.members.borrow().own().address;
             let is_held = UdpSocket::bind((own.ip(), 0)).is_ok();
             let is_lost = !is_held && last_held == Some(own);

@@ -32,8 +32,8 @@ impl Daemon {
     pub async fn cluster_jobs(&self, caller: Caller) -> Reply {
         let members = || self.gossip.members.borrow();
         let homes: Vec<_> = members().up().map(|member| member.peer()).collect();
-        let mut silent: Vec<_> =
-            members().others().filter(|known| !known.is_up()).map(|known| known.member.node.clone()).collect();
+        let mut silent = self.roster.names();
+        silent.retain(|node| node != self.node() && !members().is_up(node));
         let limit_bytes = (LISTING_LIMIT_BYTES / homes.len().max(1)).min(HOME_LIMIT_BYTES);
         let (own, answers, name) = tokio::join!(
             self.jobs(Some(caller.uid)),

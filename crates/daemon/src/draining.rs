@@ -17,6 +17,7 @@ impl Daemon {
         if let (false, Some(lack)) = (draining, &self.cannot_host) {
             bail!("{lack}");
         }
+        ensure!(draining || !self.is_expiring(), "this node's certificate is running out; see `roam doctor`");
         self.placing.tell(|placer| placer.ledger.set_drain(draining.then_some(Pressure::Drain)));
         tracing::info!(draining, "root has said whether to drain");
         self.state.set_draining(draining).await.context("it is done, but will not outlast this daemon")

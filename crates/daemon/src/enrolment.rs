@@ -1,4 +1,4 @@
-//! `roam init`, `invite`, `join` and `revoke`. They work on this node's files, in which the daemon finds the changes.
+//! `roam init`, `invite`, `join` and `revoke`. They work on this node's files, and need no daemon here.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
@@ -8,8 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use roam_net::enrolment::{self, Authority, Token};
 use roam_protocol::NodeId;
+use roam_protocol::listing::NodeRow;
 
-use crate::{Settings, roster, systemd};
+use crate::{Settings, revoking, roster, systemd};
 
 /// A token names this many of the machine's addresses of each kind at most.
 const ADDRESS_LIMIT: usize = 4;
@@ -74,8 +75,10 @@ pub struct Files {
 }
 
 impl Enrolment {
-    pub fn run(self) -> Result<()> {
+    /// `list_nodes` asks this node's daemon for them, and gives none if it does not answer.
+    pub fn run(self, list_nodes: impl FnOnce() -> Vec<NodeRow>) -> Result<()> {
         ensure!(rustix::process::geteuid().is_root(), "only root can change who is in the cluster; use sudo");
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
         match self {
             Self::Init { lifetime, newcomer } => {
                 let (node, settings) = newcomer.resolve()?;
@@ -101,13 +104,14 @@ impl Enrolment {
                     println!("{node} is in this cluster already.");
                     return Ok(());
                 }
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                runtime.block_on(enrolment::join(&token, &node, &settings.identity()))?;
+                runtime()?.block_on(enrolment::join(&token, &node, &settings.identity()))?;
                 println!("{node} has joined the cluster. {}", start(&settings));
             }
             Self::Revoke { node, files } => {
-                Authority::open(&files.settings()?.identity())?.revoke(&NodeId(node.clone()))?;
-                println!("{node} is revoked. This node's daemon tells the others, and they tell those that are off.");
+                crate::raise_descriptor_limit();
+                let settings = files.settings()?;
+                let listed = if is_usual(&settings) { list_nodes() } else { Vec::new() };
+                runtime()?.block_on(revoking::revoke(&settings, &NodeId(node), listed))?;
             }
         }
         Ok(())
@@ -141,7 +145,7 @@ impl Newcomer {
 
 fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> {
     let with_port = |ip| SocketAddr::new(ip, settings.port()).to_string();
-    match (given, settings.address) {
+    match (given, settings.address()) {
         (Some(given), _) => Ok(vec![match given.parse() {
             Ok(ip) => with_port(ip),
             Err(_) if given.contains(':') => given,
@@ -159,11 +163,15 @@ fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> 
     }
 }
 
+/// Other files than the usual ones are for some other daemon than this machine's own.
+fn is_usual(settings: &Settings) -> bool {
+    settings.config.is_none() && settings.identity() == Settings::default().identity()
+}
+
 /// Gives a new member a fresh start, and says what is left to do.
 fn start(settings: &Settings) -> &'static str {
-    // Other files than the usual ones are for some other daemon than this machine's own.
-    let is_usual = settings.config.is_none() && settings.identity() == Settings::default().identity();
-    let started = is_usual.then(|| {
+    roster::forget(&settings.identity());
+    let started = is_usual(settings).then(|| {
         roster::forget(&settings.state());
         systemd::start_daemon()
     });

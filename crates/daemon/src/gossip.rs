@@ -11,11 +11,12 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use roam_faults::Bug;
+use roam_net::charter::Charter;
 use roam_net::identity::Identity;
 use roam_net::proof;
 use roam_net::seal::{self, Opened, Seal};
 use roam_protocol::local::{Advice, Destination};
-use roam_protocol::membership::{Member, Members, ROUND, Record, Summary};
+use roam_protocol::membership::{Member, Members, ROUND, Record, Standing, Summary};
 use roam_protocol::placement::Report;
 use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -79,8 +80,6 @@ pub struct Gossip {
     pub members: RefCell<Members>,
     pub random: RefCell<SmallRng>,
     pub twin: Twin,
-    /// Where the members of the roster were, for when no seed is at its address any more.
-    pub remembered: RefCell<Vec<SocketAddr>>,
     socket: UdpSocket,
     floods: Rc<FloodFilter>,
     seal: RefCell<Seal>,
@@ -96,14 +95,13 @@ impl Gossip {
     pub async fn new(settings: &Settings, socket: UdpSocket, identity: &Identity, generation: u64) -> Result<Gossip> {
         socket.writable().await?;
         let routed = || settings.peers.iter().filter_map(|seed| seeds::resolve(seed)).find_map(seeds::source_towards);
-        let ip = settings.address.or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let ip = settings.address().or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());
         let own = Member { node: identity.node().clone(), address: SocketAddr::new(ip, settings.port()), generation };
         Ok(Gossip {
             members: RefCell::new(Members::new(own, u64::from_le_bytes(roam_net::random_bytes()))),
             random: RefCell::new(SmallRng::from_seed(roam_net::random_bytes())),
             floods: FloodFilter::new(&socket, Exempt::DatagramsFrom(settings.port()))?,
             twin: Twin::default(),
-            remembered: RefCell::default(),
             socket,
             seal: RefCell::new(Seal::new(identity)),
             polled: RefCell::default(),
@@ -139,7 +137,7 @@ impl Daemon {
                     self.gossip_round();
                 }
             }
-            self.heed_own_charter();
+            self.heed_charter();
             self.settle_members();
         }
     }
@@ -161,18 +159,30 @@ impl Daemon {
 
     fn gossip_round(self: &Rc<Self>) {
         let calls = self.gossip.members.borrow_mut().round(self.now());
+        // Gossip takes no certificate, so the node has to keep out of it by itself.
+        if self.has_expired() {
+            return;
+        }
         calls.new.into_iter().for_each(|to| self.send_hints(to, Tell::All, true));
         calls.repeated.into_iter().for_each(|to| self.send_hints(to, Tell::OwnReport, true));
-        if calls.seeds
-            && let Some(seed) = self.choose_seed()
-        {
+        if !calls.seeds {
+            return;
+        }
+        if let Some(seed) = self.choose_seed() {
             spawn_local(self.clone().greet_seed(seed));
         }
-        if self.gossip.members.borrow().up().next().is_none()
-            && let Some(address) = self.gossip.remembered.borrow().iter().choose(&mut self.gossip.random.borrow_mut())
-        {
-            spawn_local(self.clone().greet_seed(address.to_string()));
-        }
+        let is_missed =
+            |node: &NodeId| self.gossip.members.borrow().get(node).is_none_or(|known| known.standing != Standing::Up);
+        let missed = self.roster.choose(&mut self.gossip.random.borrow_mut(), is_missed);
+        missed.into_iter().for_each(|address| self.greet(address));
+    }
+
+    /// Calls on a node that has not been heard lately, which may have another branch of the charter.
+    fn greet(&self, address: SocketAddr) {
+        self.send_hints(address, Tell::All, true);
+        let own = self.gossip.members.borrow().own().peer();
+        let hail = self.gossip.seal.borrow_mut().hail(address, &own);
+        hail.iter().for_each(|sealed| self.gossip.send_sealed(address, sealed));
     }
 
     pub fn choose_seed(&self) -> Option<String> {
@@ -185,7 +195,7 @@ impl Daemon {
             members.own().address != address && members.up().all(|member| member.address != address)
         };
         if let Some(address) = seeds::look_up(seed).await.filter(is_stranger) {
-            self.send_hints(address, Tell::All, true);
+            self.greet(address);
         }
     }
 
@@ -223,11 +233,13 @@ impl Daemon {
         }
     }
 
-    /// Tells every member that its `edition` of the charter is out of date.
-    pub fn announce_charter(&self, edition: u16) {
-        let members = self.gossip.members.borrow();
-        let sealed = self.gossip.seal.borrow().announce(edition, &members.own().peer());
-        members.up().for_each(|member| self.gossip.send_sealed(member.address, &sealed));
+    /// Tells every member that the `earlier` charter is out of date.
+    pub fn announce_charter(&self, earlier: &Charter) {
+        let (members, foreigners) = (self.gossip.members.borrow(), self.versions.foreigners.borrow());
+        let sealed = Seal::announce(earlier, &members.own().peer());
+        let addresses =
+            members.up().map(|member| member.address).chain(foreigners.values().map(|(address, _)| *address));
+        addresses.for_each(|address| self.gossip.send_sealed(address, &sealed));
     }
 
     /// Whether this node may connect to the address on a member's word. That must not lead it to any service but roam, so
@@ -255,6 +267,9 @@ impl Daemon {
     }
 
     fn unseal(self: &Rc<Self>, from: SocketAddr, sealed: &[u8]) {
+        if self.has_expired() {
+            return;
+        }
         if let Some(answer) = proof::answer(&self.identity, sealed) {
             return self.gossip.send_sealed(from, &answer);
         }
@@ -266,7 +281,7 @@ impl Daemon {
             // The source of a datagram can be forged.
             Opened::Outdated(_) | Opened::Foreign(..) if !self.may_call(from) => {}
             // A node that has met nobody does not know its own address.
-            Opened::Outdated(peer) => drop(spawn_local(self.clone().fetch_charter(Peer { address: from, ..peer }))),
+            Opened::Outdated(peer) => drop(spawn_local(self.clone().compare_charters(Peer { address: from, ..peer }))),
             Opened::Foreign(peer, protocol) => {
                 if self.note_foreigner(Peer { address: from, ..peer }, protocol) {
                     self.gossip.send_sealed(from, &self.gossip.seal.borrow().name_protocol(&own));
@@ -281,7 +296,15 @@ impl Daemon {
 
     fn receive(self: &Rc<Self>, source: SocketAddr, plain: &[u8]) {
         self.note_gossip();
-        match postcard::from_bytes(plain).ok() {
+        let mut datagram = postcard::from_bytes(plain).ok();
+        // A node that has met nobody does not know its own address. It learns it from the answer.
+        if let Some(Datagram::Hints(Hints { from, .. })) = &mut datagram
+            && from.address.ip().is_loopback()
+            && !source.ip().is_loopback()
+        {
+            from.address = source;
+        }
+        match datagram {
             Some(Datagram::Records(entries)) => self.receive_records(source, entries),
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() && self.may_call(hints.from.address) => {
                 self.receive_hints(hints)

@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use roam_protocol::cpu::Class;
 use roam_protocol::listing::NodeState;
 use roam_protocol::local::{Advice, Destination, KeeperSpec, NoRoom, Reservation, Wish};
-use roam_protocol::placement::{Claim, Grant, Refusal};
+use roam_protocol::placement::{Claim, Grant, Pressure, Refusal};
 use roam_protocol::{JobKey, NodeId, Peer};
 
 use crate::Daemon;
@@ -35,7 +35,9 @@ impl Daemon {
         };
         tracing::debug!(%node, ?claim, ?outcome, "made a claim");
         let grant = if let Ok(Granted::Grant(grant)) = outcome { Some(grant) } else { None };
-        if grant.is_none() {
+        let last_call = |grant| Grant { cores: 0, pressure: Some(Pressure::Shutdown), ..grant };
+        let grant = if self.is_expiring() { grant.map(last_call) } else { grant };
+        if grant.is_none() || self.is_expiring() {
             self.placing.tell(|placer| placer.avoid(self.now(), &node));
         }
         self.advise(key, Advice::Answer { place: Destination::Node(node), host, grant });
@@ -74,6 +76,7 @@ impl Daemon {
                     self.reserve_here(&node, key, memory_bytes).await.map_err(|refusal| refusal.to_string())?;
                 return Ok(Reservation { host: self.gossip.members.borrow().own().peer(), number, is_draining: false });
             }
+            _ if self.is_expiring() => return Err("this node's certificate is running out; see `roam doctor`".into()),
             Some(node) => vec![self.find_member(&node).await?],
             None => {
                 let members = self.gossip.members.borrow();

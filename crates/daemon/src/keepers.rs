@@ -209,8 +209,15 @@ impl Daemon {
         self.keepers.borrow_mut().connected.insert(spec.key, keeper);
 
         // A failed write must not end the reading: a keeper that has exited has left its last word in the socket.
+        let (daemon, mut charters) = (self.clone(), self.trust.changes());
         let writing = spawn_local(async move {
-            while let Some(message) = unsent.recv().await {
+            loop {
+                let message = tokio::select! {
+                    biased;
+                    Ok(()) = charters.changed() => Some(ToKeeper::Notice(daemon.charter_notice())),
+                    message = unsent.recv() => message,
+                };
+                let Some(message) = message else { break };
                 let _ = writer.send(&message, None).await;
             }
         });
@@ -334,6 +341,10 @@ impl Daemon {
             FromKeeper::Claim(place, claim) => {
                 let node = if let Destination::Node(host) = place { host } else { self.node().clone() };
                 spawn_local(self.clone().pass_on_claim(key, node, claim));
+            }
+            FromKeeper::AskRenewal(node) => {
+                let (daemon, outbox) = (self.clone(), outbox.clone());
+                spawn_local(async move { outbox.try_send(ToKeeper::Notice(daemon.renewal_notice(&node).await?)).ok() });
             }
             FromKeeper::AskSurroundings => {
                 let (daemon, outbox, job) = (self.clone(), outbox.clone(), job.clone());

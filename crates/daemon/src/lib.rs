@@ -9,10 +9,12 @@ mod cluster_jobs;
 mod commands;
 mod cores;
 mod cpus;
+mod disk;
 pub mod doctor;
 mod draining;
 mod endings;
 mod enrolment;
+mod expiry;
 mod fair_log;
 mod floods;
 mod gossip;
@@ -33,6 +35,7 @@ mod ports;
 mod pre_auth;
 mod preflight;
 mod quotas;
+mod revoking;
 mod rolls;
 mod roster;
 mod runners;
@@ -81,6 +84,7 @@ struct Daemon {
     settings: Settings,
     identity: Identity,
     trust: trust::Trust,
+    roster: roster::Roster,
     versions: upgrade::Versions,
     started: Instant,
     /// What the kernel lacks, if the node can only be a home.
@@ -162,7 +166,8 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         },
         started: Instant::now(),
         gossip: gossip::Gossip::new(&settings, ports.gossip()?, &identity, generation).await?,
-        trust: trust::Trust::new(&identity),
+        trust: trust::Trust::new(&settings, &identity),
+        roster: roster::Roster::load(&settings),
         versions: upgrade::Versions::new()?,
         identity,
         peers: peers::Peers::default(),
@@ -201,6 +206,8 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());
     spawn_local(daemon.clone().keep_roster());
+    spawn_local(daemon.clone().keep_records());
+    spawn_local(daemon.clone().keep_charter());
     spawn_local(daemon.clone().follow_address());
     spawn_local(daemon.clone().keep_awake());
     spawn_local(daemon.clone().serve(listeners));

@@ -28,7 +28,7 @@ impl Daemon {
             }
             if self.now() > YOUTH {
                 let unknown = || format!("unknown node {node}; `roam nodes` lists those that there are");
-                return self.recall_member(node).await.ok_or_else(unknown);
+                return self.roster.recall(node).ok_or_else(unknown);
             }
             sleep(Duration::from_millis(20)).await;
         }

@@ -143,6 +143,9 @@ impl Daemon {
         self.peers.close(member);
         if up {
             self.versions.foreigners.borrow_mut().remove(member);
+            if let Some(known) = self.gossip.members.borrow().get(member).filter(|known| known.is_up()) {
+                self.roster.meet(known.member.peer());
+            }
         } else {
             self.placing.node.borrow_mut().peer_reports.forget(member);
         }

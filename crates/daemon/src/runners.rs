@@ -206,14 +206,19 @@ impl Daemon {
         self.runners.borrow_mut().connected.insert(tag, runner);
         self.runners.borrow_mut().starting.remove(&tag);
 
+        let (mut charters, (notices, mut unsent)) = (self.trust.changes(), mpsc::channel(DOOR_LIMIT));
         let handing = async {
             new_terms.mark_changed();
             loop {
                 let (message, socket): (_, Option<OwnedFd>) = tokio::select! {
                     biased;
+                    Ok(()) = charters.changed() => (ToRunner::Notice(self.charter_notice()), None),
+                    Some(notice) = unsent.recv() => (ToRunner::Notice(notice), None),
                     Ok(()) = new_terms.changed() => (ToRunner::Terms(*new_terms.borrow()), None),
-                    Some(socket) = arrivals.recv() => (ToRunner::Connection, Some(socket)),
-                    else => return Ok(()),
+                    socket = arrivals.recv() => match socket {
+                        Some(socket) => (ToRunner::Connection, Some(socket)),
+                        None => return Ok(()),
+                    },
                 };
                 writer.send(&message, socket.as_ref().map(AsFd::as_fd)).await?;
             }
@@ -228,6 +233,10 @@ impl Daemon {
                             arriving.into_iter().for_each(|reservation| placer.ledger.redeem(key, reservation));
                         });
                         self.measure_memory();
+                    }
+                    FromRunner::AskRenewal(node) => {
+                        let (daemon, notices) = (self.clone(), notices.clone());
+                        spawn_local(async move { notices.try_send(daemon.renewal_notice(&node).await?).ok() });
                     }
                     FromRunner::Cached { bytes } => {
                         self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.cached_bytes = bytes);

@@ -178,6 +178,8 @@ impl Settings {
     /// What the types alone cannot say.
     fn check(&self) -> Result<()> {
         self.check_trust()?;
+        let is_of_many = |ip: IpAddr| ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
+        ensure!(!self.address().is_some_and(is_of_many), "`address` must be one of this machine's own");
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
         let limits = machine::limits(self, &Cores::of_this_process(self), None);
@@ -235,6 +237,11 @@ impl Settings {
 
     pub(crate) fn port(&self) -> u16 {
         self.port.unwrap_or(roam_net::PORT)
+    }
+
+    /// The one that other nodes are told, if it is set. `0.0.0.0` and `::` only say where to listen.
+    pub(crate) fn address(&self) -> Option<IpAddr> {
+        self.address.map(|ip| ip.to_canonical()).filter(|ip| !ip.is_unspecified())
     }
 
     /// By default every address of both kinds, or of IPv4 on a kernel without IPv6.

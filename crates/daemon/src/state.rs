@@ -6,24 +6,20 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
-use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+
+use crate::disk::Disk;
 
 const DRAINING_FILE: &str = "draining";
-/// How long a job or a command waits for the disk before it goes on without.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct State {
     _lock: File,
     folder: PathBuf,
     last_job: Cell<u64>,
     jobs: Arc<Counter>,
-    /// Keeps writes in order, and a disk that hangs from taking more than one thread.
-    turn: Arc<Mutex<()>>,
+    disk: Disk,
 }
 
 impl State {
@@ -39,17 +35,14 @@ impl State {
             folder: folder.to_owned(),
             last_job: jobs.last()?.into(),
             jobs: Arc::new(jobs),
-            turn: Arc::default(),
+            disk: Disk::default(),
         })
     }
 
     /// Has another thread work on the folder. `None` if the disk is too slow, and then the work may or may not be done.
     pub async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Path) -> T + Send + 'static) -> Option<T> {
-        let in_turn = async {
-            let (turn, folder) = (self.turn.clone().lock_owned().await, self.folder.clone());
-            spawn_blocking(move || (work(&folder), turn).0).await.ok()
-        };
-        timeout(PATIENCE, in_turn).await.ok()?
+        let folder = self.folder.clone();
+        self.disk.run(move || work(&folder)).await
     }
 
     /// A number that a hung disk has not saved may be used again after a restart, if its job has ended.

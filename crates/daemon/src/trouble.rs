@@ -44,3 +44,12 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
     let disk = rustix::fs::statvfs(folder.ancestors().find(|path| path.exists()).unwrap_or(folder))?;
     Ok(disk.f_bavail * disk.f_frsize)
 }
+
+/// The first few of these, and how many more there are.
+pub fn some_of(names: impl IntoIterator<Item = impl ToString>) -> String {
+    const NAMED: usize = 5;
+    let mut names = names.into_iter();
+    let first: Vec<_> = names.by_ref().take(NAMED).map(|name| name.to_string()).collect();
+    let more = names.count();
+    first.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
+}

@@ -1,22 +1,25 @@
-//! The daemon's part in who belongs: admitting the invited, renewing certificates, and spreading and acting on revocations.
+//! The daemon's part in who belongs: admitting the invited, and spreading and acting on revocations.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, Result};
 use rand::seq::IteratorRandom;
-use roam_net::identity::Identity;
-use roam_net::link::{self, Door, Tag};
-use roam_net::{charter, enrolment, frame};
-use roam_protocol::{NodeId, Peer};
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use roam_net::charter::Charter;
+use roam_net::enrolment::{self, Authority, Receipt};
+use roam_net::identity::{Identity, Notice};
+use roam_net::link::{self, Tag};
+use roam_protocol::Peer;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use crate::{Daemon, explain};
+use crate::disk::Disk;
+use crate::{Daemon, Settings};
 
 /// A newcomer is told of this many members besides the one that invited it.
 const SEEDS: usize = 7;
@@ -24,18 +27,37 @@ const SEEDS: usize = 7;
 const FETCH_LIMIT: usize = 8;
 const FETCH_PAUSE: Duration = Duration::from_secs(1);
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
-/// A certificate is looked at so often in its life, and at least once in this time.
-const RENEWAL_CHECKS: (u32, Duration) = (40, Duration::from_hours(1));
+/// The caller gets its receipt even if the disk hangs.
+const SAVE_PATIENCE: Duration = Duration::from_secs(1);
+const SAVE_PAUSE: Duration = Duration::from_secs(5);
 
 pub struct Trust {
-    /// The edition of the charter that the daemon has acted on.
-    heeded: Cell<u16>,
+    /// On the first machine.
+    pub authority: Option<Arc<Authority>>,
+    /// That of the identity's folder.
+    pub disk: Disk,
+    /// The charter that the daemon has acted on.
+    heeded: watch::Sender<Arc<Charter>>,
     fetching: RefCell<HashSet<Peer>>,
 }
 
 impl Trust {
-    pub fn new(identity: &Identity) -> Self {
-        Self { heeded: Cell::new(identity.register().current().edition()), fetching: RefCell::default() }
+    pub fn new(settings: &Settings, identity: &Identity) -> Self {
+        Self {
+            authority: Authority::open(&settings.identity()).ok().map(Arc::new),
+            disk: Disk::default(),
+            heeded: watch::Sender::new(identity.register().current()),
+            fetching: RefCell::default(),
+        }
+    }
+
+    /// Wakes at each change of the charter, and at once if any node has been revoked.
+    pub fn changes(&self) -> watch::Receiver<Arc<Charter>> {
+        let mut changes = self.heeded.subscribe();
+        if changes.borrow().edition() > 0 {
+            changes.mark_changed();
+        }
+        changes
     }
 }
 
@@ -48,80 +70,88 @@ impl Daemon {
         Ok(())
     }
 
-    /// Acts on a charter that `roam revoke` has just written here. Everyone is told at once, since nodes with different
-    /// editions cannot hear each other. Those that miss it are told when they next gossip.
-    pub fn heed_own_charter(&self) {
-        if let Some(edition) = self.heed_charter() {
-            self.announce_charter(edition);
-        }
+    /// For a keeper or runner, which must not depend on the charter's having been saved.
+    pub fn charter_notice(&self) -> Vec<u8> {
+        Notice::Charter(self.identity.register().branches()).to_bytes()
     }
 
-    /// Returns at once if certificates do not expire.
-    pub async fn keep_certificate(self: Rc<Self>) {
-        while let Some(term) = self.identity.term() {
-            if term.is_due() {
-                match self.renew_at(&term.first_node).await {
-                    Ok(()) => tracing::info!("the certificate has been renewed"),
-                    Err(error) => {
-                        tracing::warn!(
-                            seconds_left = term.left().as_secs(),
-                            "renewing the certificate: {}",
-                            explain(&error)
-                        );
-                    }
+    /// Saves each change of the charter, and does so again after a failure, or if an older file is put in its place.
+    pub async fn keep_charter(self: Rc<Self>) {
+        let (mut changes, mut has_room, mut has_complained) = (self.trust.changes(), false, false);
+        loop {
+            if !self.identity.register().is_filed() {
+                let failure = self.save_charter().await.err();
+                if let Some(error) = failure.as_ref().filter(|_| !has_complained) {
+                    tracing::warn!("the latest revocations hold, but are not saved yet: {error:#}");
                 }
+                (has_room, has_complained) = (false, failure.is_some());
+            } else if !has_room {
+                let identity = self.identity.clone();
+                has_room =
+                    matches!(self.trust.disk.run(move || identity.register().reserve_room()).await, Some(Ok(())));
             }
-            tokio::time::sleep((term.lifetime / RENEWAL_CHECKS.0).min(RENEWAL_CHECKS.1)).await;
+            has_room &= timeout(SAVE_PAUSE, changes.changed()).await.is_err();
         }
     }
 
-    async fn renew_at(&self, first: &NodeId) -> anyhow::Result<()> {
-        if first == self.node() {
-            return enrolment::renew(&self.identity, None).await;
-        }
-        let member = self.find_member(first).await.ok();
-        let foreigner =
-            self.versions.foreigners.borrow().get(first).map(|&(address, _)| Peer { node: first.clone(), address });
-        let peer = member.or(foreigner).with_context(|| format!("{first}, the first machine, must be running"))?;
-        enrolment::renew(&self.identity, Some(&peer)).await
+    async fn save_charter(&self) -> Result<()> {
+        let identity = self.identity.clone();
+        self.trust.disk.run(move || identity.register().save()).await.context("the disk does not answer")?
     }
 
     pub async fn give_charter(&self, socket: OwnedFd) -> io::Result<()> {
-        let (mut stream, _) = link::accept(&self.identity, socket).await?;
-        timeout(FETCH_PATIENCE, frame::write(&mut stream, &self.identity.register().signed())).await?
+        let (register, (stream, _)) = (self.identity.register(), link::accept(&self.identity, socket).await?);
+        let take_up = async |branches| {
+            register.hold(branches)?;
+            self.heed_charter();
+            let is_saved =
+                register.is_filed() || matches!(timeout(SAVE_PATIENCE, self.save_charter()).await, Ok(Ok(())));
+            Ok(Receipt { branches: register.branches(), is_saved, met: self.roster.names() })
+        };
+        enrolment::answer_comparison(&self.identity, stream, take_up).await
     }
 
-    /// Asks a node that claims to have a later charter. Only a member gets an answer, and only the authority's is taken.
-    pub async fn fetch_charter(self: Rc<Self>, peer: Peer) {
+    /// Compares charters with a node. Only a member gets an answer, and only what the authority has signed is taken.
+    /// The first machine also puts the node's certificate on record.
+    pub async fn compare_charters(self: Rc<Self>, peer: Peer) {
         let fetching = &self.trust.fetching;
         if fetching.borrow().len() >= FETCH_LIMIT || !fetching.borrow_mut().insert(peer.clone()) {
             return;
         }
-        let fetch = async {
-            frame::read(&mut link::dial(&self.identity, &peer, Door::Charter).await?, charter::LIMIT_BYTES).await
-        };
-        match timeout(FETCH_PATIENCE, fetch).await {
-            Ok(Ok(charter)) => {
-                let identity = self.identity.clone();
-                if let Ok(Err(error)) = spawn_blocking(move || identity.register().adopt(charter)).await {
-                    tracing::warn!(node = ?peer.node.0, "taking up its charter: {error:#}");
-                }
-                self.heed_charter();
+        let compared = timeout(FETCH_PATIENCE, enrolment::compare(&self.identity, &peer)).await;
+        self.heed_charter();
+        match (compared, self.trust.authority.clone()) {
+            (Ok(Ok(compared)), Some(authority)) => {
+                self.trust.disk.run(move || authority.note(&compared.holder)).await;
             }
-            _ => tracing::debug!(node = ?peer.node.0, "its later charter was refused; was this node revoked?"),
+            (Ok(Ok(_)), None) => {}
+            _ => tracing::debug!(node = ?peer.node.0, "charters were not compared; was either node revoked?"),
         }
-        tokio::time::sleep(FETCH_PAUSE).await;
+        sleep(FETCH_PAUSE).await;
         fetching.borrow_mut().remove(&peer);
     }
 
-    /// Takes newly revoked nodes for down; their links end by themselves. Returns the edition before, if there is news.
-    fn heed_charter(&self) -> Option<u16> {
-        let charter = self.identity.register().current();
-        let earlier = self.trust.heeded.replace(charter.edition());
-        for node in charter.revoked().skip(earlier.into()) {
+    /// Acts on any change of the charter, wherever it came from. The links of revoked nodes end by themselves.
+    pub fn heed_charter(&self) {
+        let (register, earlier) = (self.identity.register(), self.trust.heeded.borrow().clone());
+        if let Some(authority) = self.trust.authority.as_ref().filter(|_| register.current().is_branched()) {
+            // Without this the branches hold all the same.
+            let _ = authority.united(register).and_then(|united| register.hold(vec![united]));
+        }
+        let charter = register.current();
+        if charter.edition() == earlier.edition() {
+            return;
+        }
+        self.trust.heeded.send_replace(charter.clone());
+        for node in charter.revoked_since(&earlier) {
             tracing::info!(%node, "a node has been revoked");
             self.gossip.members.borrow_mut().expel(node);
+            self.versions.foreigners.borrow_mut().remove(node);
+            self.roster.strike(node);
         }
-        (earlier != charter.edition()).then_some(earlier)
+        // A node that is merely behind is told so when it next gossips. One with another branch cannot even be read.
+        if self.trust.authority.is_some() || !charter.follows(&earlier) {
+            self.announce_charter(&earlier);
+        }
     }
 }

@@ -173,6 +173,7 @@ impl Daemon {
         if is_news {
             let own = Protocol::own();
             tracing::warn!(%node, %protocol, %own, "a node speaks another protocol, so no work is exchanged with it");
+            self.roster.meet(Peer { node, address });
         }
         is_news
     }

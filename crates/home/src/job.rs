@@ -42,6 +42,7 @@ const DAEMON_PATIENCE: Duration = Duration::from_secs(15);
 pub struct Job {
     pub spec: KeeperSpec,
     pub daemon: LineSender<FromKeeper>,
+    pub identity: Identity,
     pub tracer: Tracer,
     pub tracers: Tracers,
     pub processes: Processes,
@@ -127,7 +128,8 @@ impl Job {
             links,
             hosts: Locked::default(),
             relays: Locked::default(),
-            transport: PageTransport::new(identity, spec.key),
+            transport: PageTransport::new(identity.clone(), spec.key),
+            identity,
             store: OnceLock::new(),
             descriptor_relays: OnceLock::new(),
             balancer: Balancer::new(&spec),

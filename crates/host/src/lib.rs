@@ -34,7 +34,7 @@ use std::time::Duration;
 use anyhow::Context;
 use roam_net::local::{Incoming, Line, runner_line};
 use roam_protocol::lease::IMAGES_KEPT_NS;
-use roam_protocol::local::{RunnerSpec, ToRunner};
+use roam_protocol::local::{FromRunner, RunnerSpec, ToRunner};
 use tokio::time::Instant;
 
 use crate::link::Links;
@@ -53,6 +53,8 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let links = Rc::new(Links::new(runner.clone()));
         // A failure is reported when the sandbox is made.
         let _ = runner.make_cgroups();
+        let (identity, line) = (runner.identity.clone(), runner.daemon.clone());
+        tokio::task::spawn_local(identity.follow_renewals(move |node| line.send(FromRunner::AskRenewal(node))));
         let serve = async {
             let mut needed = Instant::now();
             let linger =
@@ -61,7 +63,9 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
                 let incoming = tokio::time::timeout(LINGER / 10, receiver.recv()).await;
                 let session = links.session();
                 // An owner who comes and goes must not keep it alive, and with it the daemon from its upgrade.
-                if session.is_some() || !matches!(incoming, Err(_) | Ok(Incoming::Message(ToRunner::Terms(_), _))) {
+                if session.is_some()
+                    || !matches!(incoming, Err(_) | Ok(Incoming::Message(ToRunner::Terms(_) | ToRunner::Notice(_), _)))
+                {
                     needed = Instant::now();
                 }
                 match incoming {
@@ -69,6 +73,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
                     Ok(Incoming::Message(ToRunner::Connection, Some(socket))) => {
                         tokio::task::spawn_local(links.clone().greet(socket));
                     }
+                    Ok(Incoming::Message(ToRunner::Notice(notice), _)) => runner.identity.heed(&notice),
                     Ok(Incoming::Message(ToRunner::Terms(terms), _)) => {
                         runner.transport.set_gentle(terms.is_gentle);
                         runner.terms.send_replace(terms);

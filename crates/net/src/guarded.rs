@@ -1,5 +1,5 @@
-//! The socket under every link. It fails from the moment that the node at its other end is revoked, so nothing that
-//! uses a link has to think of revocation.
+//! The socket under every link. It fails from the moment that the node at its other end is revoked or its
+//! certificate expires, so nothing that uses a link has to think of either.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -11,7 +11,16 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::charter::{Fingerprint, Register};
+use crate::charter::Holder;
+use crate::register::Register;
+use crate::terms::SharedTerm;
+
+const EXPIRED: &str = "that node's certificate has expired";
+
+/// Tells expiry from revocation, whose error is of the same kind.
+pub fn is_expiry(error: &io::Error) -> bool {
+    error.to_string().ends_with(EXPIRED)
+}
 
 static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
 static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -35,7 +44,8 @@ pub struct Guarded {
     pub tcp: TcpStream,
     register: Arc<Register>,
     /// Unknown until the handshake is over.
-    peer: Option<Fingerprint>,
+    peer: Option<Box<Holder>>,
+    term: Option<Arc<SharedTerm>>,
     /// The latest edition of the charter that was found not to bar the peer.
     cleared: u16,
     /// Empty unless it carries bulk data, which TLS would fetch with a call or more for each 16 kB.
@@ -45,25 +55,29 @@ pub struct Guarded {
 
 impl Guarded {
     pub(crate) fn new(tcp: TcpStream, register: Arc<Register>) -> Self {
-        Self { tcp, register, peer: None, cleared: 0, buffer: Vec::new(), unread: 0..0 }
+        Self { tcp, register, peer: None, term: None, cleared: 0, buffer: Vec::new(), unread: 0..0 }
     }
 
     pub(crate) fn read_ahead(&mut self, bytes: usize) {
         self.buffer.resize(bytes, 0);
     }
 
-    pub(crate) fn watch(&mut self, peer: Fingerprint) -> io::Result<()> {
-        self.peer = Some(peer);
+    pub(crate) fn watch(&mut self, peer: Holder) -> io::Result<()> {
+        self.term = self.register.terms.follow(&peer);
+        self.peer = Some(peer.into());
         self.socket().map(drop)
     }
 
     fn socket(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(peer) = self.peer {
+        if let Some(peer) = &self.peer {
             let charter = self.register.current();
             if charter.edition() != self.cleared && charter.bars(peer) {
                 return Err(io::Error::new(io::ErrorKind::PermissionDenied, "that node has been revoked"));
             }
             self.cleared = charter.edition();
+        }
+        if self.term.as_ref().is_some_and(|term| term.lock().left().is_zero()) {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, EXPIRED));
         }
         Ok(Pin::new(&mut self.tcp))
     }

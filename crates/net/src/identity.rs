@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_protocol::NodeId;
@@ -10,10 +11,13 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
 
-use crate::charter::{Fingerprint, Register};
+use crate::charter::{Fingerprint, Holder, SignedCharter};
 use crate::enrolment::Term;
+use crate::register::Register;
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
@@ -42,13 +46,43 @@ pub(crate) struct Tls {
     term: Option<Term>,
 }
 
+/// What a daemon tells its keepers and runners about who belongs.
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    Charter(Vec<SignedCharter>),
+    /// It has seen a certificate of that node which is good until then.
+    Renewed(Fingerprint, SystemTime),
+}
+
+impl Notice {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a notice is plain data")
+    }
+}
+
+/// The time by which certificates are judged. They all begin in 1975, and a clock that has been reset says 1970.
+#[derive(Debug)]
+struct Clock;
+
+impl Clock {
+    fn now() -> UnixTime {
+        const IN_1975: Duration = Duration::from_hours(6 * 365 * 24);
+        UnixTime::since_unix_epoch(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(IN_1975))
+    }
+}
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::now())
+    }
+}
+
 impl Identity {
     /// Reads what enrolment wrote.
     pub fn load(folder: &Path) -> Result<Self> {
-        let authority: CertificateDer = read_pem(&folder.join(AUTHORITY_FILE))?;
+        let register = Arc::new(Register::open(folder)?);
         let certificate: CertificateDer = read_pem(&folder.join(CERTIFICATE_FILE))?;
         let (node, tls) = (named_in(&certificate)?, Arc::new(Mutex::new(Tls::new(folder, certificate)?)));
-        let register = Arc::new(Register::open(folder.join(CHARTER_FILE), authority)?);
         Ok(Self { node, tls, register, folder: folder.to_owned() })
     }
 
@@ -58,10 +92,8 @@ impl Identity {
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&self.folder.join(AUTHORITY_FILE))?)?;
         let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider()).build()?;
-        verifier
-            .verify_client_cert(&certificate, &[], UnixTime::now())
-            .context("the node's certificate is not good")?;
-        ensure!(!self.register.current().bars(Fingerprint::of(&certificate)), "this node has been revoked");
+        verifier.verify_client_cert(&certificate, &[], Clock::now()).context("the node's certificate is not good")?;
+        ensure!(!self.register.current().bars(&Holder::of(&certificate)?), "this node has been revoked");
         Ok(())
     }
 
@@ -92,6 +124,28 @@ impl Identity {
         self.register.rereader.use_threads(tokio::runtime::Handle::current());
     }
 
+    /// Acts on the bytes of a [`Notice`] from this node's daemon.
+    pub fn heed(&self, notice: &[u8]) {
+        let heed = || match postcard::from_bytes(notice)? {
+            Notice::Charter(branches) => self.register.hold(branches).map(drop),
+            Notice::Renewed(holder, expires) => {
+                self.register.terms.extend(holder, expires);
+                Ok(())
+            }
+        };
+        heed().unwrap_or_else(|error| tracing::warn!("the daemon's word on who is a member: {error:#}"));
+    }
+
+    /// Keeps this process's links from ending with the certificates that they were made with. `ask` is to get it a
+    /// [`Notice::Renewed`] about that node. Returns at once if certificates do not expire.
+    pub async fn follow_renewals(self, ask: impl Fn(NodeId)) {
+        let Some(term) = self.term() else { return };
+        loop {
+            tokio::time::sleep(term.check_period().min(Duration::from_mins(1))).await;
+            self.register.terms.due().into_iter().for_each(&ask);
+        }
+    }
+
     pub fn register(&self) -> &Register {
         &self.register
     }
@@ -110,12 +164,12 @@ impl Tls {
         let term = Term::of(&certificate);
 
         let provider = provider();
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Clock))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())
             .context("the node's key does not go with its certificate")?;
-        let server = ServerConfig::builder_with_provider(provider.clone());
+        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Clock));
         let server = server.with_protocol_versions(&[&rustls::version::TLS13])?;
         let mut for_newcomers =
             server.clone().with_no_client_auth().with_single_cert(vec![certificate.clone()], key.clone_key())?;

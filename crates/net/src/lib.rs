@@ -12,11 +12,13 @@ pub mod link;
 pub mod local;
 pub mod pages;
 pub mod proof;
+pub mod register;
 pub mod relay;
 mod reread;
 pub mod resumable;
 pub mod seal;
 pub mod sealed_pages;
+mod terms;
 pub mod version;
 
 use rustix::rand::{GetRandomFlags, getrandom};

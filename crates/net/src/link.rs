@@ -17,7 +17,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::charter::Fingerprint;
+use crate::charter::Holder;
 use crate::guarded::Guarded;
 use crate::identity::{self, Identity};
 use crate::version::Protocol;
@@ -246,12 +246,15 @@ pub(crate) fn adopt(socket: OwnedFd) -> io::Result<TcpStream> {
 
 /// Says whom a finished handshake was with, and ties the link to that node's membership.
 fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
-    let (socket, tls) = stream.get_mut();
-    let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?;
-    let node = identity::named_in(certificate)?;
-    socket.watch(Fingerprint::of(certificate))?;
+    let holder = holder_of(&stream)?;
+    let node = holder.node.clone();
+    stream.get_mut().0.watch(holder)?;
     Ok((stream, node))
+}
+
+pub(crate) fn holder_of(stream: &Stream) -> io::Result<Holder> {
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    Holder::of(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)
 }
 
 /// Suits a connection to a lease, whose messages cannot overtake what has reached a reader that is short of CPU time.

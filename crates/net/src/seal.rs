@@ -14,8 +14,9 @@ use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use roam_protocol::Peer;
 use serde::{Deserialize, Serialize};
 
-use crate::charter::Register;
+use crate::charter::Charter;
 use crate::identity::Identity;
+use crate::register::Register;
 use crate::version::Protocol;
 
 /// Long enough to be drawn at random by every node for the life of a key.
@@ -27,6 +28,8 @@ pub const OVERHEAD_BYTES: usize = ENVELOPE_BYTES + TAG_BYTES + NONCE_BYTES + siz
 /// The datagrams that can still be sent again: so many, for so long.
 const RECENT_LIMIT: usize = 256;
 const RECENT_LIFE: Duration = Duration::from_secs(2);
+/// How many hails can await their answer.
+const HAIL_LIMIT: usize = 16;
 /// How many other runs are remembered.
 const RUN_LIMIT: usize = 16_384;
 
@@ -60,7 +63,7 @@ pub enum Opened {
     Contents(Vec<u8>),
     /// A datagram of the seal's own, to be sent.
     Answer(SocketAddr, Vec<u8>),
-    /// That node claims to have a later charter.
+    /// That node's charter may have what this one's lacks.
     Outdated(Peer),
     /// That node claims to speak another protocol.
     Foreign(Peer, Protocol),
@@ -73,6 +76,7 @@ pub struct Seal {
     run: Run,
     last_number: u64,
     recent: VecDeque<Sent>,
+    hailed: VecDeque<SocketAddr>,
     runs: HashMap<SocketAddr, Run>,
     seen: HashMap<Run, Window>,
 }
@@ -86,8 +90,16 @@ struct Sent {
 
 impl Seal {
     pub fn new(identity: &Identity) -> Self {
-        let (recent, runs, seen) = Default::default();
-        Self { register: identity.register.clone(), run: crate::random_bytes(), last_number: 0, recent, runs, seen }
+        let (recent, hailed, runs, seen) = Default::default();
+        Self {
+            register: identity.register.clone(),
+            run: crate::random_bytes(),
+            last_number: 0,
+            recent,
+            hailed,
+            runs,
+            seen,
+        }
     }
 
     pub fn close(&mut self, now: Duration, to: SocketAddr, contents: Vec<u8>) -> Vec<u8> {
@@ -109,6 +121,10 @@ impl Seal {
             // The sender is behind or revoked. It is told so, and nothing that it says counts.
             Ok(Envelope::Letter { .. }) if !is_current => {
                 Opened::Answer(source, self.encrypt(edition, &Envelope::Outdated(own.clone())))
+            }
+            Ok(Envelope::Outdated(peer)) if self.hailed.contains(&source) => {
+                self.hailed.retain(|address| *address != source);
+                Opened::Outdated(peer)
             }
             _ if !is_current => Opened::Nothing,
             Ok(Envelope::Letter { protocol, .. }) if protocol != Protocol::own() => {
@@ -133,9 +149,27 @@ impl Seal {
         }
     }
 
-    /// Tells a node that has an earlier `edition` of the charter that `own` has a later one.
-    pub fn announce(&self, edition: u16, own: &Peer) -> Vec<u8> {
-        self.encrypt(edition, &Envelope::Outdated(own.clone()))
+    /// Tells a node that has the `earlier` charter that `own` has a later one.
+    pub fn announce(earlier: &Charter, own: &Peer) -> Vec<u8> {
+        encrypt(earlier, earlier.edition(), &Envelope::Outdated(own.clone()))
+    }
+
+    /// For a node that is silent, perhaps because it lacks this one's key. Every member has the first key. One that has no
+    /// other is told of a later charter. Any other takes the letter for a laggard's, and answers that it has one.
+    pub fn hail(&mut self, to: SocketAddr, own: &Peer) -> Vec<Vec<u8>> {
+        if self.register.current().edition() == 0 {
+            return Vec::new();
+        }
+        self.hailed.truncate(HAIL_LIMIT - 1);
+        self.hailed.push_front(to);
+        let letter = Envelope::Letter {
+            from: self.run,
+            to: Run::default(),
+            number: 0,
+            protocol: Protocol::own(),
+            contents: &[],
+        };
+        [Envelope::Outdated(own.clone()), letter].iter().map(|envelope| self.encrypt(0, envelope)).collect()
     }
 
     /// Tells a node of another protocol which one `own` speaks.
@@ -168,23 +202,27 @@ impl Seal {
     }
 
     fn encrypt(&self, edition: u16, envelope: &Envelope) -> Vec<u8> {
-        let nonce: [u8; NONCE_BYTES] = crate::random_bytes();
-        let plain = postcard::to_stdvec(envelope).expect("an envelope is plain data");
-        let cipher = self.cipher(edition).expect("the charter has the key of every edition so far");
-        let mut sealed = cipher.encrypt(&nonce.into(), &*plain).expect("a datagram is far below the cipher's limit");
-        sealed.extend(nonce.into_iter().chain(edition.to_le_bytes()));
-        sealed
+        encrypt(&self.register.current(), edition, envelope)
     }
 
     fn decrypt(&self, sealed: &[u8]) -> Option<(u16, Vec<u8>)> {
         let (rest, edition) = sealed.split_last_chunk()?;
         let ((secret, nonce), edition) = (rest.split_last_chunk::<NONCE_BYTES>()?, u16::from_le_bytes(*edition));
-        Some((edition, self.cipher(edition)?.decrypt(nonce.into(), secret).ok()?))
+        Some((edition, cipher(&self.register.current(), edition)?.decrypt(nonce.into(), secret).ok()?))
     }
+}
 
-    fn cipher(&self, edition: u16) -> Option<XChaCha20Poly1305> {
-        self.register.current().key(edition).map(|key| XChaCha20Poly1305::new(key.into()))
-    }
+fn encrypt(charter: &Charter, edition: u16, envelope: &Envelope) -> Vec<u8> {
+    let nonce: [u8; NONCE_BYTES] = crate::random_bytes();
+    let plain = postcard::to_stdvec(envelope).expect("an envelope is plain data");
+    let cipher = cipher(charter, edition).expect("the charter has the key of every edition so far");
+    let mut sealed = cipher.encrypt(&nonce.into(), &*plain).expect("a datagram is far below the cipher's limit");
+    sealed.extend(nonce.into_iter().chain(edition.to_le_bytes()));
+    sealed
+}
+
+fn cipher(charter: &Charter, edition: u16) -> Option<XChaCha20Poly1305> {
+    charter.key(edition).map(|key| XChaCha20Poly1305::new(key.into()))
 }
 
 /// Which of a sender's latest numbers have been seen. An earlier one counts as seen.

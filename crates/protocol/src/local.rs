@@ -285,6 +285,8 @@ pub struct Reservation {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromKeeper {
+    /// Asks for a notice of how long that node's present certificate lasts.
+    AskRenewal(NodeId),
     /// The first process is seized, so `roam run` may exec; or why it is not.
     Seized(Result<(), String>),
     /// Asks for room for one process, however busy the cores are. When the answer comes, the job has a runner there.
@@ -328,6 +330,8 @@ pub enum ToKeeper {
     SpareCores(u32),
     Surroundings(Surroundings),
     Contact(crate::rejoin::Contact),
+    /// Word of who is a member, for the process's identity to heed.
+    Notice(Vec<u8>),
 }
 
 /// News for the job's placement policy.
@@ -376,6 +380,8 @@ pub enum Answer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromRunner {
+    /// Asks for a notice of how long that node's present certificate lasts.
+    AskRenewal(NodeId),
     /// How many bodies the runner has now, and the reservations of those that have yet to run. Sent when either changes,
     /// and on reconnecting.
     Guests { count: u32, arriving: Vec<u64> },
@@ -394,6 +400,8 @@ pub enum ToRunner {
     /// Comes with the descriptor of a TCP connection that asked for this job and has not begun TLS yet.
     Connection,
     Terms(Terms),
+    /// Word of who is a member, for the process's identity to heed.
+    Notice(Vec<u8>),
 }
 
 /// What a runner must keep to.

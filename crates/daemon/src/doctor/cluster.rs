@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use roam_net::enrolment::{self, Term};
+use roam_net::enrolment::{self, Authority, Term};
 use roam_net::frame;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door};
@@ -19,11 +19,10 @@ use super::Findings;
 use crate::Settings;
 use crate::cpus::BASELINES;
 use crate::peers::{Request, Response};
+use crate::trouble::some_of;
 
 /// So many nodes that are up are called on, and as many that are down.
 const SAMPLE: usize = 16;
-/// A finding names so many nodes.
-const NAMED: usize = 5;
 const PATIENCE: Duration = Duration::from_secs(12);
 
 pub fn certificate(found: &mut Findings, settings: &Settings) -> Option<Identity> {
@@ -122,7 +121,17 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
         }
     }
 
-    if up.is_empty() && foreign.is_empty() && no_udp.is_empty() && !settings.peers.is_empty() {
+    let is_alone = up.is_empty() && foreign.is_empty() && no_udp.is_empty();
+    let authority = Authority::open(&settings.identity());
+    let mut members = authority.map(|authority| authority.members(&identity.register().current())).unwrap_or_default();
+    members.retain(|member| member != identity.node());
+    if is_alone && !members.is_empty() && !nodes.is_empty() {
+        found.fail(format!(
+            "this is the first machine, and it hears none of {}, so no revocation would reach them; start one, or name one in `peers`",
+            some_of(&members)
+        ));
+    }
+    if is_alone && !settings.peers.is_empty() {
         loneliness(found, settings, !nodes.is_empty()).await;
     } else {
         found.or_ok(format!("others up: {}; down: {}", up.len(), down.len()));
@@ -155,7 +164,5 @@ async fn loneliness(found: &mut Findings, settings: &Settings, daemon_runs: bool
 }
 
 fn names(rows: &[&NodeRow]) -> String {
-    let first: Vec<_> = rows.iter().take(NAMED).map(|row| row.name.0.as_str()).collect();
-    let more = rows.len() - first.len();
-    first.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
+    some_of(rows.iter().map(|row| &row.name))
 }

@@ -34,6 +34,8 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
     // The daemon limits the listings that each user has under way.
     let (public, queue) = mpsc::unbounded_channel();
     tokio::task::spawn_local(answer_in_rounds(job.clone(), queue));
+    let line = job.daemon.clone();
+    tokio::task::spawn_local(job.identity.clone().follow_renewals(move |node| line.send(FromKeeper::AskRenewal(node))));
     let evacuation = Arc::<Evacuation>::default();
     loop {
         match daemon.recv().await {
@@ -53,6 +55,7 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
                 job.links.outages().note_contact(contact);
                 job.reports.is_home_cut_off.set(job.links.outages().is_home_cut_off());
             }
+            Incoming::Message(ToKeeper::Notice(notice), _) => job.identity.heed(&notice),
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
             Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {
                 let _ = public.send((id, question));

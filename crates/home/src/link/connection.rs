@@ -114,6 +114,7 @@ pub async fn run(
         host.stopped_by_ns.store(0, Relaxed);
     }
     match error.kind() {
+        PermissionDenied if roam_net::guarded::is_expiry(&error) => anyhow!("the certificate of {node} has expired"),
         PermissionDenied => anyhow!("{node} has been revoked"),
         QuotaExceeded => anyhow!("{node} flooded its link"),
         _ => anyhow!("the link to {node} broke"),

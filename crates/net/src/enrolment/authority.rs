@@ -7,16 +7,18 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
 use rcgen::{PublicKeyData, SanType, SignatureAlgorithm};
 use roam_protocol::NodeId;
-use rustls::pki_types::CertificateDer;
 
 use super::Term;
 use super::credentials::{Credentials, PUBLIC, SECRET, check_room, flush, is_member, write_file};
-use crate::charter::{Charter, Fingerprint, SignedCharter};
+use crate::charter::{Charter, ENROLLED_SCHEME, Holder, SignedCharter};
 use crate::identity::{self, AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, read_pem};
+use crate::register::Register;
 
 /// Inside the first node's identity folder.
 const FOLDER: &str = "authority";
@@ -82,6 +84,11 @@ impl Authority {
             _ => anyhow!("reading {}: {error}", path.display()),
         })?;
         let key = KeyPair::from_pem(&key).with_context(|| format!("reading {}", path.display()))?;
+        ensure!(
+            Charter::first().sign(&key)?.verify(&read_pem(&folder.join(AUTHORITY_FILE))?).is_ok(),
+            "the authority in {} is that of an earlier cluster; do this where `roam init` was run for the present one",
+            folder.join(FOLDER).display()
+        );
         let term = Term::of(&read_pem(&folder.join(CERTIFICATE_FILE))?);
         Ok(Self { identity: folder.to_owned(), issuer: Issuer::new(parameters(), key), term })
     }
@@ -93,48 +100,95 @@ impl Authority {
         self.certify(node, &PublicKey(key.der_bytes()))?.install(&key, folder.as_ref())
     }
 
-    /// Shuts out the present holder of the name, which is then free again. The daemons spread the news.
+    /// Shuts out a member that is on record, and saves the charter.
     pub fn revoke(&self, node: &NodeId) -> Result<()> {
-        let _turn = self.take_turn()?;
-        let (record, mut charter) = (self.record_of(node), self.charter()?.read()?);
-        if check_name(node).is_err() || !record.exists() {
-            ensure!(charter.revoked().all(|revoked| revoked != node), "{node} has been revoked already");
-            bail!("no member is called {node}; `roam nodes` lists those that there are");
-        }
-        let certificate = Fingerprint::of(&read_pem(&record)?);
-        ensure!(certificate != self.own_certificate()?, "{node} keeps the cluster's authority, and cannot be revoked");
-        charter.revoke(node.clone(), certificate)?;
-        write_file(&self.identity.join(CHARTER_FILE), SECRET, &charter.sign(self.issuer.key())?.to_bytes())?;
-        fs::remove_file(&record).with_context(|| format!("removing {}", record.display()))
+        let register = Register::open(&self.identity)?;
+        self.revoke_in(&register, node, false).and_then(|()| register.save())
     }
 
-    /// A member's latest certificate, made now if the one on record is due.
-    pub(super) fn renew(&self, node: &NodeId) -> Result<String> {
+    /// Shuts out all that have held the name so far, which is then free again. The new charter is only held in `register`.
+    /// `was_met` vouches for a name that is not on record, since it may have been given out after a backup was made.
+    pub fn revoke_in(&self, register: &Register, node: &NodeId, was_met: bool) -> Result<()> {
         let _turn = self.take_turn()?;
-        let (path, record): (_, CertificateDer) = (self.record_of(node), read_pem(&self.record_of(node))?);
-        // The asker's clock may be a little ahead.
-        if Term::of(&record).is_none_or(|term| term.left() > term.lifetime / 4 * 3) {
-            return Ok(fs::read_to_string(path)?);
+        ensure!(*node != self.own_holder()?.node, "{node} keeps the cluster's authority, and cannot be revoked");
+        let charter = register.current();
+        let holder = self.member(node, &charter);
+        ensure!(
+            check_name(node).is_ok() && (holder.is_some() || was_met || charter.has_revoked(node)),
+            "no member is called {node}; `roam nodes` lists those that there are"
+        );
+        let next = charter.revoking(node.clone(), holder.map(|it| it.fingerprint), self.now_for(node, &charter))?;
+        register.hold(vec![next.sign(self.issuer.key())?])?;
+        // If it stays, it counts for nothing.
+        let _ = fs::remove_file(self.record_of(node));
+        Ok(())
+    }
+
+    /// One charter with all the revocations that `register` holds. It is signed now if they are in several branches.
+    pub fn united(&self, register: &Register) -> Result<SignedCharter> {
+        match &register.branches()[..] {
+            [only] => Ok(only.clone()),
+            _ => register.current().rekeyed()?.sign(self.issuer.key()),
         }
-        let key = webpki::EndEntityCert::try_from(&record)?.subject_public_key_info();
-        let point = key.last_chunk::<POINT_BYTES>().context("the key on record is not of the kind that roam uses")?;
-        Ok(self.certify(node, &PublicKey(point))?.certificate_pem)
+    }
+
+    /// The names on record whose holders have been neither revoked nor left to expire.
+    pub fn members(&self, charter: &Charter) -> Vec<NodeId> {
+        let files = fs::read_dir(self.path(MEMBERS)).into_iter().flatten().flatten();
+        let names = files.filter_map(|file| Some(NodeId(file.file_name().to_str()?.strip_suffix(".pem")?.to_owned())));
+        let is_good = |holder: Holder| holder.term.is_none_or(|term| !term.left().is_zero());
+        names.filter(|node| self.member(node, charter).is_some_and(is_good)).collect()
+    }
+
+    /// Puts a certificate that a member has shown on record, if the record is older, as after a restore.
+    pub fn note(&self, shown: &Holder) -> Result<()> {
+        let _turn = self.take_turn()?;
+        let age = |holder: &Holder| (holder.enrolled, holder.term.as_ref().map(|term| term.expires));
+        let is_recorded = self.recorded(&shown.node).is_some_and(|recorded| {
+            age(&recorded) > age(shown) || (age(&recorded), recorded.fingerprint) == (age(shown), shown.fingerprint)
+        });
+        if !is_recorded {
+            let text = STANDARD.encode(&shown.certificate);
+            let pem = format!("-----BEGIN CERTIFICATE-----\n{text}\n-----END CERTIFICATE-----\n");
+            write_file(&self.record_of(&shown.node), PUBLIC, pem.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    /// The successor of a certificate that a member has shown. It needs neither a record nor room for one.
+    pub(super) fn renew(&self, holder: &Holder) -> Result<String> {
+        let key = webpki::EndEntityCert::try_from(&holder.certificate)?.subject_public_key_info();
+        let point = key.last_chunk::<POINT_BYTES>().context("the node's key is not of the kind that roam uses")?;
+        let renewed = self.sign(&holder.node, &PublicKey(point), holder.enrolled)?;
+        let _ = self.note(&Holder::of(renewed.der())?);
+        Ok(renewed.pem())
     }
 
     /// Two certificates with one name would let either node pass for the other.
     pub(super) fn check_vacancy(&self, node: &NodeId) -> Result<()> {
         check_name(node)?;
         ensure!(
-            !self.record_of(node).exists(),
+            self.member(node, &Register::open(&self.identity)?.current()).is_none(),
             "the cluster has a node called {node} already; choose another --name, or `roam revoke {node}` first"
         );
         Ok(())
     }
 
     pub(super) fn certify(&self, node: &NodeId, key: &PublicKey) -> Result<Credentials> {
+        let register = Register::open(&self.identity)?;
+        let charter = self.united(&register)?;
+        let certificate_pem = self.sign(node, key, self.now_for(node, &register.current()))?.pem();
+        // On record before it exists anywhere else, so that it can always be revoked.
+        write_file(&self.record_of(node), PUBLIC, certificate_pem.as_bytes())?;
+        let authority_pem = fs::read_to_string(self.identity.join(AUTHORITY_FILE))?;
+        Ok(Credentials { authority_pem, certificate_pem, charter })
+    }
+
+    fn sign(&self, node: &NodeId, key: &PublicKey, enrolled: u64) -> Result<rcgen::Certificate> {
         let mut params = CertificateParams::new([identity::server_name(node)?.to_str().into_owned()])?;
         params.distinguished_name.push(DnType::CommonName, node.0.as_str());
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.subject_alt_names.push(SanType::URI(format!("{ENROLLED_SCHEME}{enrolled}").try_into()?));
         if let Some(term) = &self.term {
             // Its start stays far in the past, so that only a clock which is ahead can do harm.
             let term = Term { expires: SystemTime::now() + term.lifetime, ..term.clone() };
@@ -142,15 +196,28 @@ impl Authority {
             // X.509 names the last second in which it is good.
             params.not_after = (term.expires - Duration::from_secs(1)).into();
         }
-        let certificate_pem = params.signed_by(key, &self.issuer).context("signing the node's certificate")?.pem();
-        // On record before it exists anywhere else, so that it can always be revoked.
-        write_file(&self.record_of(node), PUBLIC, certificate_pem.as_bytes())?;
-        let authority_pem = fs::read_to_string(self.identity.join(AUTHORITY_FILE))?;
-        Ok(Credentials { authority_pem, certificate_pem, charter: self.charter()? })
+        params.signed_by(key, &self.issuer).context("signing the node's certificate")
     }
 
-    pub(super) fn own_certificate(&self) -> Result<Fingerprint> {
-        Ok(Fingerprint::of(&read_pem(&self.identity.join(CERTIFICATE_FILE))?))
+    /// Later than each enrolment and revocation of the name. Only for those that a restore has lost does it take the clock.
+    fn now_for(&self, node: &NodeId, charter: &Charter) -> u64 {
+        let last = charter.last_revocation_of(node).max(self.recorded(node).map(|holder| holder.enrolled));
+        let microseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        microseconds.max(last.unwrap_or(0) + 1)
+    }
+
+    /// The name's latest holder, revoked or not.
+    fn recorded(&self, node: &NodeId) -> Option<Holder> {
+        check_name(node).ok()?;
+        Holder::of(&read_pem(&self.record_of(node)).ok()?).ok()
+    }
+
+    fn member(&self, node: &NodeId, charter: &Charter) -> Option<Holder> {
+        self.recorded(node).filter(|holder| !charter.bars(holder))
+    }
+
+    pub(super) fn own_holder(&self) -> Result<Holder> {
+        Ok(Holder::of(&read_pem(&self.identity.join(CERTIFICATE_FILE))?)?)
     }
 
     /// Commands and the daemon change the records one at a time.
@@ -165,10 +232,6 @@ impl Authority {
 
     pub(super) fn record_of(&self, node: &NodeId) -> PathBuf {
         self.path(MEMBERS).join(format!("{node}.pem"))
-    }
-
-    fn charter(&self) -> Result<SignedCharter> {
-        SignedCharter::load(&self.identity.join(CHARTER_FILE))
     }
 }
 

@@ -43,7 +43,12 @@ impl Authority {
         let expires = SystemTime::now().checked_add(life).context("a token cannot last that long")?;
         let spare_uses = machines.get() - 1;
         self.keep(secret, &Invitation { digest: secret.digest().into(), expires, used_by: None, spare_uses })?;
-        Ok(Token { addresses, inviter: self.own_certificate()?, secret, cluster: Some(cluster_of(&self.identity)?) })
+        Ok(Token {
+            addresses,
+            inviter: self.own_holder()?.fingerprint,
+            secret,
+            cluster: Some(cluster_of(&self.identity)?),
+        })
     }
 
     pub(super) fn has_invited(&self, tag: Tag) -> bool {

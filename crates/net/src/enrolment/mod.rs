@@ -3,6 +3,7 @@
 //! The first machine keeps the [`Authority`]. It is needed to invite, to admit, to renew and to revoke, and for nothing else.
 
 mod authority;
+mod comparing;
 pub(crate) mod credentials;
 mod invitations;
 mod joining;
@@ -10,6 +11,7 @@ mod renewal;
 mod token;
 
 pub use authority::Authority;
+pub use comparing::{Compared, Receipt, answer_comparison, compare};
 pub use credentials::{is_member, seeds};
 pub use joining::{Application, Welcome, admit, has_joined, join};
 pub use renewal::{Term, grant_renewal, renew};

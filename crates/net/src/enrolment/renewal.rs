@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 
 use super::Authority;
 use super::credentials::{PUBLIC, write_file};
-use crate::charter::Fingerprint;
+use crate::charter::{Fingerprint, Holder};
 use crate::frame;
 use crate::identity::{CERTIFICATE_FILE, Identity, read_pem};
 use crate::link::{self, Door, in_time};
@@ -47,6 +47,11 @@ impl Term {
         self.expires.duration_since(SystemTime::now()).unwrap_or_default()
     }
 
+    /// How often a renewal is tried.
+    pub fn check_period(&self) -> Duration {
+        (self.lifetime / 40).min(Duration::from_hours(1))
+    }
+
     /// From half way, so that either machine may be off for nearly half a lifetime.
     pub fn is_due(&self) -> bool {
         self.left() < self.lifetime / 2
@@ -61,7 +66,7 @@ pub async fn renew(identity: &Identity, first: Option<&Peer>) -> Result<()> {
             let answer = in_time(frame::read::<Result<String, String>>(&mut stream, ANSWER_LIMIT_BYTES)).await?;
             answer.map_err(|refusal| anyhow!(refusal))?
         }
-        None => reissue(identity, identity.node().clone()).await?,
+        None => reissue(identity, None).await?,
     };
     let (path, new) = (identity.folder.join(CERTIFICATE_FILE), CertificateDer::from_pem_slice(pem.as_bytes())?);
     let install = move || {
@@ -74,13 +79,17 @@ pub async fn renew(identity: &Identity, first: Option<&Peer>) -> Result<()> {
 
 /// Answers a member that has knocked for a renewal.
 pub async fn grant_renewal(identity: &Identity, socket: OwnedFd) -> Result<()> {
-    let (mut stream, node) = link::accept(identity, socket).await?;
-    let renewed = reissue(identity, node).await.map_err(|error| format!("{error:#}"));
+    let (mut stream, _) = link::accept(identity, socket).await?;
+    let renewed = reissue(identity, Some(link::holder_of(&stream)?)).await.map_err(|error| format!("{error:#}"));
     Ok(in_time(frame::write(&mut stream, &renewed)).await?)
 }
 
-/// Not on the daemon's thread, since it waits for the disk.
-async fn reissue(first: &Identity, node: NodeId) -> Result<String> {
+/// For `asker`, or else for the first machine itself. Not on the daemon's thread, since it waits for the disk.
+async fn reissue(first: &Identity, asker: Option<Holder>) -> Result<String> {
     let folder = first.folder.clone();
-    spawn_blocking(move || Authority::open(&folder)?.renew(&node)).await?
+    let renew = move || {
+        let authority = Authority::open(&folder)?;
+        authority.renew(&asker.map_or_else(|| authority.own_holder(), Ok)?)
+    };
+    spawn_blocking(renew).await?
 }

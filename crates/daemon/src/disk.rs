@@ -1,0 +1,28 @@
+//! Work on a disk that may hang, which must not stop the daemon's thread.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+/// How long a job or a command waits for the disk before it goes on without.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Disk {
+    /// Keeps writes in order, and a disk that hangs from taking more than one thread.
+    turn: Arc<Mutex<()>>,
+}
+
+impl Disk {
+    /// Has another thread do the work. `None` if the disk is too slow, and then the work may or may not be done.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let in_turn = async {
+            let turn = self.turn.clone().lock_owned().await;
+            spawn_blocking(move || (work(), turn).0).await.ok()
+        };
+        timeout(PATIENCE, in_turn).await.ok()?
+    }
+}
