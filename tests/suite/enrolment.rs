@@ -69,7 +69,8 @@ fn a_bad_token_is_refused_with_the_reason() {
     [one, other].into_iter().for_each(forget_cluster);
     let token = invite(first);
     assert!(refusal(one, &["join", &token]).contains("called n1 already"));
-    first.shell("roam revoke n1 && roam revoke n2").ok();
+    assert!(refusal(first, &["revoke", "n1"]).contains("no other member has heard"));
+    first.exec(&["roam", "revoke", "n2"]).ok();
     assert!(refusal(one, &["join", &token[..token.len() - 4]]).contains("damaged"));
     let expired = first.exec(&["roam", "invite", "--expires", "1ms"]).ok();
     assert!(refusal(one, &["join", &expired]).contains("expired"));

@@ -108,5 +108,10 @@ fn connect() -> Result<UnixStream> {
 /// An upgrade replaces the file before the daemon, which meanwhile lends its own program to commands.
 fn start_over_as(program: &OwnedFd) -> io::Error {
     let (path, mut words) = (format!("/proc/self/fd/{}", program.as_raw_fd()), std::env::args_os());
-    roam_os::inherit::exec(Command::new(path).arg0(words.next().unwrap_or_default()).args(words))
+    let (name, mut words) = (words.next().unwrap_or_default(), words.collect::<Vec<_>>());
+    // The installed package says this after each suspend, and not every version knows it. These do the same in all.
+    if words == ["undrain", "--resume"] {
+        words = vec![if roam_daemon::is_drained_for_good() { "drain" } else { "undrain" }.into()];
+    }
+    roam_os::inherit::exec(Command::new(path).arg0(name).args(words))
 }

@@ -135,6 +135,9 @@ enum Command {
     /// Started by `roam doctor`
     #[command(hide = true)]
     TryConfinement,
+    /// Run by `systemctl reload roam`, to fail if the daemon has not taken up the settings
+    #[command(hide = true)]
+    ConfirmReload,
     /// Be a node of the cluster
     Daemon(Box<roam_daemon::Settings>),
     #[command(subcommand)]
@@ -208,6 +211,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::TryConfinement => doctor::try_confinement()?,
         Command::Completions { shell } => manual::completions(Cli::command(), shell)?,
         Command::Manual { folder } => manual::pages(Cli::command(), &folder)?,
+        Command::ConfirmReload => roam_daemon::confirm_reload()?,
         Command::Daemon(settings) => return service::daemon(*settings),
         Command::Lab(command) => return roam_lab::run(command),
         Command::Keeper => roam_home::keeper(service::detach(roam_daemon::KEEPER_NAME)?)?,

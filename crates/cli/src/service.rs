@@ -18,7 +18,7 @@ const MISCONFIGURED: u8 = 78;
 pub fn daemon(settings: Settings) -> Result<ExitCode> {
     log_to_stderr("part=daemon".into())?;
     // Keepers and runners inherit from the daemon, and must not get what its own parent happened to block or leave open.
-    let inherited = roam_os::inherit::shed_inheritance()?;
+    let inherited = roam_os::inherit::shed_inheritance(&[roam_daemon::RELOAD_SIGNAL])?;
     let Err(error) = roam_daemon::run(settings, inherited) else { return Ok(ExitCode::SUCCESS) };
     let priority = if journal::takes_stderr() { "<3>" } else { "roam: " };
     eprintln!("{priority}{}", roam_daemon::explain(&error));

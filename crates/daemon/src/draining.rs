@@ -6,11 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use roam_protocol::placement::Pressure;
 use tokio::time::sleep;
 
-use crate::Daemon;
+use crate::{Daemon, Settings, state};
 
 /// A shutdown waits this long, and as long again as the guests' memory takes on a link of 100 Mbit/s.
 const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 const SLOW_BYTES_PER_SECOND: u64 = 12 << 20;
+
+/// Whether root has drained this machine until further notice, as its disk says.
+pub fn is_drained_for_good() -> bool {
+    state::is_draining(&Settings::default().with_file().unwrap_or_default().state())
+}
 
 impl Daemon {
     pub async fn drain(&self, draining: bool) -> Result<()> {

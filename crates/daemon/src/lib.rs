@@ -60,6 +60,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+pub use draining::is_drained_for_good;
 pub use enrolment::Enrolment;
 use roam_net::identity::Identity;
 use roam_net::version::Protocol;
@@ -70,6 +71,7 @@ pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, keeper_of};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};
 pub use trouble::{BadSetting, explain};
+pub use upgrade::{RELOAD_SIGNAL, confirm_reload};
 pub use written::Size;
 
 /// What a daemon reads from other daemons, for fuzzing.
@@ -117,7 +119,7 @@ impl Daemon {
 /// Serves until SIGTERM or SIGINT, and on SIGHUP starts anew. `flags` take precedence over the settings file.
 /// The sockets of the daemon before may be among the `inherited` descriptors.
 pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
-    let settings = flags.with_file()?;
+    let settings = flags.clone().with_file()?;
     if settings.check {
         preflight::check(&settings)?;
         println!("The settings are good. This program speaks protocol {}", Protocol::own());
@@ -133,14 +135,15 @@ pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         tracing::warn!(%error, "the daemon will be slow to answer while its runners are busy");
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = LocalSet::new().block_on(&runtime, serve(settings, inherited));
+    let outcome = LocalSet::new().block_on(&runtime, serve(flags, settings, inherited));
     // A thread may be waiting for a name server or a disk.
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
+async fn serve(flags: Settings, settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let hangups = signal(SignalKind::hangup())?;
+    roam_os::inherit::block_only(&[]);
     upgrade::reap_inherited_children();
     let identity = preflight::load_identity(&settings)?;
     identity.read_files_in_background();
@@ -168,7 +171,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         gossip: gossip::Gossip::new(&settings, ports.gossip()?, &identity, generation).await?,
         trust: trust::Trust::new(&settings, &identity),
         roster: roster::Roster::load(&settings),
-        versions: upgrade::Versions::new()?,
+        versions: upgrade::Versions::new(flags)?,
         identity,
         peers: peers::Peers::default(),
         cpus,
@@ -215,10 +218,10 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
-        () = daemon.successor_is_due(hangups) => {
+        successor = daemon.successor_is_due(hangups) => {
             daemon.leave_cluster();
             ports.pass_on()?;
-            return Err(daemon.versions.become_installed());
+            return Err(daemon.versions.give_way_to(successor));
         }
     }
     daemon.versions.finish_commands().await;

@@ -20,7 +20,7 @@ const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
 pub const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
 const METRICS_PORT: u16 = 7627;
 
-#[derive(Clone, Debug, Default, clap::Args, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// The file of settings, whose keys are the other flags with _ for - [default: /etc/roam/roam.toml]

@@ -64,7 +64,7 @@ impl State {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.folder.join(DRAINING_FILE).exists()
+        is_draining(&self.folder)
     }
 
     pub async fn set_draining(&self, draining: bool) -> Result<()> {
@@ -80,6 +80,10 @@ impl State {
             .unwrap_or_else(|| Err(io::Error::other("its disk does not answer")))
             .context(changing)
     }
+}
+
+pub fn is_draining(folder: &Path) -> bool {
+    folder.join(DRAINING_FILE).exists()
 }
 
 pub fn unix_millis() -> u64 {

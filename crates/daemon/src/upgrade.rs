@@ -1,7 +1,8 @@
 //! Becoming the program that is installed now, and living beside processes and nodes that speak another protocol.
 //!
 //! Keepers and runners stay the version that started them. So on SIGHUP the daemon gives way at once to a program of its
-//! own protocol, and to any other only when it has no keeper or runner left. Until then their jobs lack nothing.
+//! own protocol, and to any other only when it has no keeper or runner left. Until then their jobs lack nothing, and it
+//! takes up new settings by starting its own program again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -9,10 +10,11 @@ use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_net::local::{Greeting, MESSAGE_LIMIT_BYTES, Reader, Writer};
@@ -22,16 +24,28 @@ use rustix::process::{Pid, PidfdFlags, WaitOptions, pidfd_open, waitpid};
 use tokio::signal::unix::Signal;
 use tokio::time::sleep;
 
-use crate::Daemon;
 use crate::commands::Caller;
 use crate::preflight::HELD_PORT_VARIABLE;
 use crate::quotas::Resource;
+use crate::{Daemon, Settings};
 
 const FOREIGNER_LIMIT: usize = 4096;
 const IDLE_CHECK: Duration = Duration::from_secs(1);
 const COMMAND_PATIENCE: Duration = Duration::from_secs(10);
+/// Blocked from before a reload's `exec` until the next program has a handler for it.
+pub const RELOAD_SIGNAL: i32 = rustix::process::Signal::HUP.as_raw();
+/// Tells a daemon that has started its own program again where the installed one is, which it still awaits.
+const INSTALLED_VARIABLE: &str = "ROAM_INSTALLED";
+const OWN_PROGRAM: &str = "/proc/self/exe";
+
+pub enum Successor {
+    Installed,
+    Itself,
+}
 
 pub struct Versions {
+    /// Those that the daemon was started with, and that its successor gets.
+    flags: Settings,
     /// Where this program was when it started, and so where an upgrade puts the next.
     program: PathBuf,
     /// The installed program's protocol, while the daemon waits for its jobs to end.
@@ -45,10 +59,14 @@ pub struct Versions {
 }
 
 impl Versions {
-    pub fn new() -> Result<Versions> {
-        let program = std::env::current_exe().context("finding this program")?;
+    pub fn new(flags: Settings) -> Result<Versions> {
+        let program = match std::env::var_os(INSTALLED_VARIABLE) {
+            // It would be called `exe`.
+            Some(installed) => rustix::thread::set_name(c"roam").map(|()| installed.into())?,
+            None => std::env::current_exe().context("finding this program")?,
+        };
         let (awaited, foreigners, orphans) = Default::default();
-        Ok(Versions { program, awaited, foreigners, orphans, commands: RefCell::new(Some(Rc::default())) })
+        Ok(Versions { flags, program, awaited, foreigners, orphans, commands: RefCell::new(Some(Rc::default())) })
     }
 
     /// To be held while a command is served. One that comes too late is left unread, and so knows that it may ask again.
@@ -69,25 +87,52 @@ impl Versions {
     }
 
     /// Returns only on failure.
-    pub fn become_installed(&self) -> anyhow::Error {
-        let error = self.installed().exec();
+    pub fn give_way_to(&self, successor: Successor) -> anyhow::Error {
+        roam_os::inherit::block_only(&[RELOAD_SIGNAL]);
+        let error = match successor {
+            Successor::Installed => with_own_words(&self.program).exec(),
+            Successor::Itself => with_own_words(OWN_PROGRAM.as_ref()).env(INSTALLED_VARIABLE, &self.program).exec(),
+        };
         anyhow!("starting {}: {error}", self.program.display())
     }
+}
 
-    /// Also makes sure that it will accept the settings.
-    async fn installed_protocol(&self, held_port: u16) -> Result<Protocol> {
-        let mut check = tokio::process::Command::from(self.installed());
-        let output = check.arg("--check").env(HELD_PORT_VARIABLE, held_port.to_string()).output().await;
-        let output = output.with_context(|| format!("starting {}", self.program.display()))?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-        let last_word = String::from_utf8_lossy(&output.stdout).split_whitespace().next_back().map(str::parse);
-        last_word.and_then(Result::ok).context("the installed program named no protocol")
-    }
+/// Also makes sure that the program will accept the settings.
+async fn protocol_of(program: &Path, held_port: u16) -> Result<Protocol> {
+    let mut check = tokio::process::Command::from(with_own_words(program));
+    let output = check.arg("--check").env(HELD_PORT_VARIABLE, held_port.to_string()).output().await;
+    let output = output.with_context(|| format!("starting {}", program.display()))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    let last_word = String::from_utf8_lossy(&output.stdout).split_whitespace().next_back().map(str::parse);
+    last_word.and_then(Result::ok).context("the installed program named no protocol")
+}
 
-    fn installed(&self) -> std::process::Command {
-        let (mut command, mut words) = (std::process::Command::new(&self.program), std::env::args_os());
-        command.arg0(words.next().unwrap_or_default()).args(words);
-        command
+fn with_own_words(program: &Path) -> std::process::Command {
+    let (mut command, mut words) = (std::process::Command::new(program), std::env::args_os());
+    command.arg0(words.next().unwrap_or_default()).args(words).env_remove(INSTALLED_VARIABLE);
+    command
+}
+
+/// The last step of a reload, since a signal gets no answer. Fails unless a daemon starts, or has started, after the last
+/// change of the settings. Each makes its socket anew, in every version.
+pub fn confirm_reload() -> Result<()> {
+    let (settings, start) = (Settings::default().with_file()?, Instant::now());
+    let Ok(file) = fs::metadata(settings.file()) else { return Ok(()) };
+    let changed = UNIX_EPOCH + Duration::new(file.ctime() as u64, file.ctime_nsec() as u32);
+    // The clock may have been set back since.
+    let changed = if changed.elapsed().is_ok() { changed } else { SystemTime::now() - IDLE_CHECK };
+    loop {
+        let started = fs::metadata(settings.socket()).and_then(|it| it.modified()).context("no daemon is running")?;
+        if started > changed {
+            return Ok(());
+        }
+        ensure!(
+            start.elapsed() < 2 * COMMAND_PATIENCE,
+            "the settings that the daemon read at {} are still in force. Its log says why. If it awaits an upgrade, it \
+             takes up the new ones when it switches, which `systemctl restart roam` does at once",
+            humantime::format_rfc3339_seconds(started)
+        );
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
@@ -103,25 +148,41 @@ pub fn reap_inherited_children() {
 }
 
 impl Daemon {
-    /// Returns when a SIGHUP has asked for the installed program, and it can take over without harm to any job.
-    pub async fn successor_is_due(&self, mut hangups: Signal) {
-        let versions = &self.versions;
+    /// Returns when a SIGHUP has asked for a new start, and a program can take over without harm to any job.
+    pub async fn successor_is_due(&self, mut hangups: Signal) -> Successor {
+        let mut is_asked = std::env::var_os(INSTALLED_VARIABLE).is_some();
         loop {
-            tokio::select! {
-                _ = hangups.recv() => {}
-                () = self.has_no_jobs(), if versions.awaited.get().is_some() => {}
-            }
-            versions.awaited.set(None);
-            match versions.installed_protocol(self.settings.port()).await {
-                Ok(protocol) if protocol == Protocol::own() => return versions.finish_commands().await,
-                Ok(_) if self.is_without_jobs() => return,
-                Ok(protocol) => {
-                    tracing::info!(%protocol, "the installed program speaks another protocol, and starts when no job is left here");
-                    versions.awaited.set(Some(protocol));
+            if !std::mem::take(&mut is_asked) {
+                tokio::select! {
+                    _ = hangups.recv() => {}
+                    () = self.has_no_jobs(), if self.versions.awaited.get().is_some() => {}
                 }
+            }
+            match self.choose_successor().await {
+                Ok(Some(successor)) => {
+                    self.versions.finish_commands().await;
+                    return successor;
+                }
+                Ok(None) => {}
                 Err(error) => tracing::error!("the daemon goes on as it was: {error:#}"),
             }
         }
+    }
+
+    async fn choose_successor(&self) -> Result<Option<Successor>> {
+        let (versions, port) = (&self.versions, self.settings.port());
+        versions.awaited.set(None);
+        let protocol = protocol_of(&versions.program, port).await?;
+        if protocol == Protocol::own() || self.is_without_jobs() {
+            return Ok(Some(Successor::Installed));
+        }
+        tracing::info!(%protocol, "the installed program speaks another protocol, and starts when no job is left here");
+        versions.awaited.set(Some(protocol));
+        let flags = versions.flags.clone();
+        if tokio::task::spawn_blocking(|| flags.with_file()).await?? == self.settings {
+            return Ok(None);
+        }
+        protocol_of(OWN_PROGRAM.as_ref(), port).await.map(|_| Some(Successor::Itself))
     }
 
     async fn has_no_jobs(&self) {
@@ -150,7 +211,7 @@ impl Daemon {
             // Until it is read, a descriptor counts against root, whose other programs may then be refused to pass any.
             let claim = self.quotas.claim(caller.account, Resource::Command).map_err(io::Error::other)?;
             let _turn = claim.listing_turn().await;
-            writer.send(&(), Some(File::open("/proc/self/exe")?.as_fd())).await?;
+            writer.send(&(), Some(File::open(OWN_PROGRAM)?.as_fd())).await?;
             writer.wait_until_read().await;
             return Ok(());
         }

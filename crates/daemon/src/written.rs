@@ -7,7 +7,7 @@ use roam_protocol::cpu::Features;
 use serde::Deserialize;
 
 /// A set of features in its written form.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct CpuFeatures(pub Features);
 
@@ -28,7 +28,7 @@ impl TryFrom<String> for CpuFeatures {
 }
 
 /// A number of bytes, which may be written like `512M`.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "WrittenSize")]
 pub struct Size(pub u64);
 
@@ -60,7 +60,7 @@ impl TryFrom<WrittenSize> for Size {
 }
 
 /// Where to listen, if at all.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Listening(pub Option<SocketAddr>);
 

@@ -64,7 +64,7 @@ pub fn init(node: Node) -> Result<()> {
 
 /// Leaves behind all that depends on who ran `lab up`.
 fn start_afresh() -> Result<()> {
-    shed_inheritance()?;
+    shed_inheritance(&[])?;
     setsid().context("leaving the caller's session")?;
     umask(Mode::from_raw_mode(0o022));
     Ok(std::env::set_current_dir("/")?)

@@ -74,12 +74,12 @@ impl OneThread {
 }
 
 /// Starts afresh, as a service does: no signal ignored or blocked, and no descriptor for children to inherit but the standard
-/// three. Returns the others that this program was started with.
-pub fn shed_inheritance() -> io::Result<Vec<OwnedFd>> {
+/// three. Returns the others that this program was started with. Only the `held` signals are blocked afterwards.
+pub fn shed_inheritance(held: &[i32]) -> io::Result<Vec<OwnedFd>> {
     for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGPIPE) {
         set_ignored(signal, false);
     }
-    set_mask(&signal_set(libc::sigemptyset));
+    block_only(held);
     let entries = std::fs::read_dir("/proc/self/fd")?.flatten();
     let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok()).filter(|&fd| fd > 2);
     // SAFETY: whatever this program opens is close-on-exec, so a descriptor that is not has no owner in it.
@@ -88,6 +88,16 @@ pub fn shed_inheritance() -> io::Result<Vec<OwnedFd>> {
             .then(|| OwnedFd::from_raw_fd(number))
     };
     Ok(numbers.filter_map(take).collect())
+}
+
+/// Sets the calling thread's mask. One of these signals then waits, even across an `exec`, until there is a handler for it.
+pub fn block_only(signals: &[i32]) {
+    let mut mask = signal_set(libc::sigemptyset);
+    for &signal in signals {
+        // SAFETY: the set is initialised.
+        unsafe { libc::sigaddset(&mut mask, signal) };
+    }
+    set_mask(&mask);
 }
 
 /// For a tracer that starts no programs. Linux sends it a tracee's exit signal, which `clone` lets be any, if a thread other than
