@@ -68,4 +68,4 @@ New fields were given defaults by reading, and no real file of `6ea925e` had bee
 | identities, a revocation, a drain, settings | all held. No file changed but one charter, which caught up with the revocation |
 | a token that had not been used | a node joined with it |
 
-Nothing had to be mended. Old jobs show 0 bytes sent and received, which were not counted. `tests/stored` keeps five of the records and the settings, for `administration::stored`. It has no identity, since that would put keys in the repository.
+Nothing had to be mended. Old jobs show 0 bytes sent and received, which were not counted. `tests/stored` keeps five of the records and the settings, for `administration::stored`. Identities were added later, from labs that were made for the purpose.

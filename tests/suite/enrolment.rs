@@ -10,13 +10,13 @@ pub fn forget_cluster(node: Node) {
     wait_until("its daemon to say what to do", PATIENCE, || node.log().contains("roam join"));
 }
 
-fn invite(node: Node) -> String {
+pub fn invite(node: Node) -> String {
     node.exec(&["roam", "invite"]).ok()
 }
 
 /// Waits until the node has a daemon that lists just these as up.
 #[track_caller]
-fn wait_to_see(node: Node, names: &[&str]) {
+pub fn wait_to_see(node: Node, names: &[&str]) {
     wait_until(&format!("{} to see {names:?}", node.name()), PATIENCE, || {
         let is_up = node.exec(&["roam", "nodes"]).code == 0;
         is_up && node.nodes().iter().filter(|row| row["state"] != "down").map(|row| &row["name"]).eq(names)

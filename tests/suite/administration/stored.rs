@@ -2,9 +2,11 @@
 
 use std::fs;
 
-use roam_tests::{Lab, Value};
+use roam_tests::{Lab, PATIENCE, Value, wait_until};
 
 use super::in_repository;
+use super::restoring::{has_stored_revocation, refusal_to_move, restart_after};
+use crate::enrolment::{assert_can_host, wait_to_see};
 use crate::membership::restart_daemon;
 
 struct Release {
@@ -87,4 +89,27 @@ fn assert_opens_whole(release: &Release) {
     assert!(row(cut_short)["state"] == "ended" && row(cut_short)["status"].is_null(), "{rows:?}");
     assert_eq!(losses_of(cut_short).iter().filter(|loss| loss["command"].is_string()).count(), on_roll);
     assert_eq!(home.events().iter().filter(|event| event["kind"] == "lost").count(), 1);
+}
+
+/// In each of these clusters n3 was revoked while n2 was off. Their keys have never guarded anything.
+#[test]
+fn identities_and_charters_of_earlier_versions_open_with_their_revocations() {
+    for version in ["0.1.0", "b1890f55"] {
+        let lab = Lab::with_nodes(4);
+        for node in lab.nodes() {
+            node.install(&in_repository(&format!("tests/stored/{version}/identities.tar.gz")));
+            let clear = "find /etc/roam -mindepth 1 ! -name roam.toml -delete";
+            restart_after(
+                node,
+                &format!("{clear} && tar -C /etc/roam -xf identities.tar.gz --strip 1 {}", node.name()),
+            );
+        }
+        let (first, sleeper) = (lab.node(0), lab.node(2));
+        (0..3).for_each(|index| wait_to_see(lab.node(index), &["n0", "n1", "n2"]));
+        wait_until("n2 to catch up", PATIENCE, || has_stored_revocation(sleeper, 3));
+        wait_to_see(lab.node(3), &["n3"]);
+        assert_can_host(sleeper, 1);
+        assert_eq!(first.exec(&["roam", "revoke", "n1"]).ok(), "n1 is revoked.\nThese have heard: n2.");
+        assert!(refusal_to_move(sleeper, 1).contains("revoked"));
+    }
 }

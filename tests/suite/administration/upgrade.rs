@@ -1,8 +1,10 @@
 //! Installing another version of roam under running jobs.
 
-use roam_tests::{Lab, Node, PATIENCE, SIGPWR, wait_until};
+use std::fs;
 
-use super::{signal_daemon, starts, wait_for_start};
+use roam_tests::{Job, Lab, Node, Outcome, PATIENCE, SIGPWR, wait_until};
+
+use super::{in_repository, signal_daemon, starts, wait_for_start};
 
 const OTHER: &str = "0dd0dd00";
 
@@ -171,4 +173,55 @@ fn jobs_outlive_a_restart_into_another_protocol_and_revocations_cross_it() {
     wait_until("n1 to hear", PATIENCE, || upgraded.log().contains("has been revoked"));
     assert_eq!(its_own.wait().signal(), Some(SIGPWR));
     hosted.assert_intact();
+}
+
+/// Runs the unit's own commands.
+fn reload(node: Node) -> Outcome {
+    let unit = fs::read_to_string(in_repository("packaging/roam.service")).expect("the unit");
+    let steps: Vec<_> = unit.lines().filter_map(|line| line.strip_prefix("ExecReload=")).collect();
+    node.shell(&format!("export MAINPID={}; {}", node.daemon().pid, steps.join(" && ").replace("/usr/bin/", "")))
+}
+
+/// The node has a job, and a daemon of another protocol that knows neither `--resume` nor the setting `image_seconds`.
+/// The real program is installed.
+fn await_upgrade(node: Node) -> Job {
+    install(node, Some(OTHER));
+    let age = "perl -0777 -pe 's/resume/resumx/g; s/image_se/imagx_se/g' next >older && chmod 755 older";
+    node.shell(&format!("{age} && cp /proc/{}/exe real && mount --bind older $(command -v roam)", node.daemon().pid))
+        .ok();
+    signal_daemon(node, "TERM");
+    wait_for_start(node, 2);
+    assert!(node.exec(&["roam", "undrain", "--resume"]).failure().contains("unexpected argument"));
+    let (job, _) = node.start_program("", "hold_memory 1");
+    node.shell("mount --bind real $(command -v roam)").ok();
+    reload(node).ok();
+    wait_until("it to be put off", PATIENCE, || node.log().contains("starts when no job is left"));
+    job
+}
+
+#[test]
+fn a_reload_that_awaits_an_upgrade_takes_effect_or_fails() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let job = await_upgrade(node);
+    node.shell("echo 'root_jobs = false' >>/etc/roam/roam.toml").ok();
+    reload(node).ok();
+    assert!(node.exec(&["roam", "run", "true"]).failure().contains("root_jobs"));
+    node.shell("echo 'image_seconds = 5' >>/etc/roam/roam.toml").ok();
+    assert!(reload(node).failure().contains("still in force"));
+    job.assert_intact();
+    drop(job);
+    wait_for_start(node, 4);
+    reload(node).ok();
+}
+
+#[test]
+fn a_suspend_while_an_upgrade_is_awaited_leaves_the_node_as_it_was() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let _job = await_upgrade(node);
+    for (before, state) in [("true", "up"), ("roam drain", "draining")] {
+        node.shell(&format!("{before} && roam drain --shutdown && roam undrain --resume")).ok();
+        wait_until("its state", PATIENCE, || node.nodes()[0]["state"] == state);
+    }
 }

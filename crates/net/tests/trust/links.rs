@@ -113,6 +113,45 @@ fn only_a_later_charter_of_the_clusters_own_authority_is_taken_up() {
     assert_eq!([n1, restarted].map(|identity| identity.register().current().edition()), [1, 1]);
 }
 
+#[test]
+fn branches_of_a_charter_come_to_the_same_in_any_order() {
+    let cluster = Cluster::new();
+    let (path, members) = (cluster.folder_of("n0/charter"), ["a", "b", "c"]);
+    let (backup, identities) = (std::fs::read(&path).unwrap(), members.map(|node| cluster.member(node)));
+    let mut branches = ["n1", "n2", "n3"].map(|node| {
+        std::fs::write(&path, &backup).unwrap();
+        cluster.member(node);
+        cluster.authority.revoke(&name(node)).unwrap();
+        Identity::load(&cluster.folder_of("n0")).unwrap().register().signed()
+    });
+    for identity in &identities {
+        branches.rotate_left(1);
+        branches.iter().for_each(|branch| identity.register().adopt(branch.clone()).unwrap());
+    }
+    let (union, united) =
+        (identities[0].register().current(), cluster.authority.united(identities[0].register()).unwrap());
+    for restarted in members.map(|node| Identity::load(&cluster.folder_of(node)).unwrap()) {
+        let register = restarted.register();
+        assert!(register.current().follows(&union) && union.follows(&register.current()));
+        register.adopt(united.clone()).unwrap();
+        assert_eq!(register.branches().len(), 1);
+        assert!(["n1", "n2", "n3"].iter().all(|node| register.current().has_revoked(&name(node))));
+    }
+}
+
+#[tokio::test]
+async fn a_names_present_holder_is_revoked_though_the_record_has_an_earlier_one() {
+    let (cluster, record) = (Cluster::new(), "n0/authority/members/n1.pem");
+    cluster.member("n1");
+    let backup = std::fs::read(cluster.folder_of(record)).unwrap();
+    cluster.revoke("n1");
+    let successor = cluster.member("n1");
+    std::fs::write(cluster.folder_of(record), backup).unwrap();
+    assert!(meet(&successor, &cluster.first, "n0").await.is_ok());
+    cluster.revoke("n1");
+    assert!(meet(&successor, &cluster.first, "n0").await.is_err());
+}
+
 #[tokio::test]
 async fn a_home_elsewhere_cannot_have_a_runner_knock_at_its_own_loopback() {
     let (cluster, listener) = (Cluster::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
