@@ -102,6 +102,11 @@ impl Guests for Weak<Job> {
     }
 }
 
+/// A grant tells a descriptor's position. So none is made while the deputy has yet to be moved to where its host has left it.
+fn borrower(record: &Record) -> Option<Pid> {
+    (!record.is_behind()).then_some(record.pid)
+}
+
 struct Listener {
     job: Arc<Job>,
     host: Arc<Host>,
@@ -118,7 +123,7 @@ impl Listener {
         if job.spec.recovery.is_some() {
             host.holder.link(&host.outbox);
         }
-        let input = fscache::InputServer::new(&job.cache, &host.cache, host.peer.clone());
+        let input = fscache::InputServer::new(&job.cache, &host.cache, host.peer.clone(), host.check_of_guests());
         let listener =
             Self { job: job.clone(), host: host.clone(), fetches: Locked::default(), fetched: Notify::new(), input };
         let listen = async move || {
@@ -245,7 +250,7 @@ impl Listener {
             }
             ToHome::FromInput(epoch, message) => {
                 let record = self.guest(epoch).filter(|record| record.is_live(epoch));
-                let bytes = self.input.hear(record.as_ref().map(|record| record.pid), message);
+                let bytes = self.input.hear(record.as_deref().and_then(borrower), message);
                 record.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
             }
             ToHome::Reports(reports) => reports.into_iter().for_each(|(epoch, report)| self.on_report(epoch, report)),
@@ -268,7 +273,8 @@ impl Listener {
     async fn on_cache_message(&self, epoch: Epoch, message: FromCache) {
         match (message, self.guest(epoch).filter(|record| record.is_live(epoch))) {
             (FromCache::CacheRequest(request), record) => {
-                self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), request).await
+                let pid = record.as_deref().and_then(borrower);
+                self.job.cache.answer(&self.host.cache, pid, request, self.host.check_of_guests()).await
             }
             (FromCache::Fetch(file, blocks), record) => {
                 let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;

@@ -180,7 +180,10 @@ impl Recipient for LinkReader {
                 self.1.acknowledge(received);
                 session.on_renewal(asked_ns, token)
             }
-            ToHost::ToCache(message) => session.cache.borrow_mut().receive(message),
+            ToHost::ToCache(message) => {
+                session.cache.borrow_mut().receive(message);
+                session.tell_passed();
+            }
             ToHost::Viewed(number, reply) => session.on_viewed(number, reply),
             ToHost::ToInput(mut message) => {
                 if let ToInput(_, Answer::Loan(grant)) = &mut message {

@@ -79,6 +79,12 @@ impl<T: Send> Drop for DropLater<T> {
 }
 
 impl HeldFile {
+    /// Asks no server.
+    pub fn is_deleted(&self) -> bool {
+        statx(self, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)
+            .is_ok_and(|status| status.stx_nlink == 0)
+    }
+
     /// Closes the file for all who share this, and leaves them a descriptor of nothing. That can wait for its server.
     pub fn let_go(&self) -> io::Result<()> {
         let nothing = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?;
@@ -109,8 +115,7 @@ impl AsFd for HeldFile {
 
 impl Drop for HeldFile {
     fn drop(&mut self) {
-        let status = statx(&*self, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK);
-        if status.is_ok_and(|status| status.stx_nlink == 0) {
+        if self.is_deleted() {
             drop(self.0.take().map(DropLater::new));
         }
     }

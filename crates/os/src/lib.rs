@@ -24,6 +24,7 @@ pub mod private_mounts;
 pub mod procfs;
 #[cfg(feature = "puppet")]
 pub mod puppet;
+pub mod room;
 pub mod sandbox;
 pub mod seccomp;
 pub mod sendings;

@@ -38,6 +38,11 @@ pub enum Deferred {
         descriptor: i32,
         position: u64,
     },
+    /// A folder has been read up to this position.
+    List {
+        descriptor: i32,
+        position: u64,
+    },
     CloseOnExec {
         descriptor: i32,
         is_set: bool,
@@ -89,6 +94,7 @@ impl Deferred {
         match self {
             Self::Open { descriptor, .. }
             | Self::Seek { descriptor, .. }
+            | Self::List { descriptor, .. }
             | Self::CloseOnExec { descriptor, .. }
             | Self::Close { descriptor }
             | Self::Map { descriptor, .. } => Some(*descriptor),

@@ -4,6 +4,7 @@
 //! *following* an earlier process. It is then given a *piece*, which holds the next entries too, and which hosts relay to each other.
 //! An entry holds for as long as all its leases do: see [`crate::fscache`].
 
+pub use roam_abi::table::exact::{Subject, Want};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -55,18 +56,6 @@ pub enum Topic {
     Copy(CacheLease),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Want {
-    Status,
-    /// As by `statx` with this mask.
-    ExtendedStatus(u32),
-    /// As by `access` with this mode.
-    Access(u32),
-    Target,
-    /// For reading.
-    Open,
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     /// Not now.
@@ -109,61 +98,6 @@ pub enum Fact {
     },
 }
 
-/// What a call asks about, if a host can remember the answer.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Subject {
-    Path { folder: i32, follows_link: bool, want: Want },
-    WorkingFolder,
-    Itself,
-    Parent,
-}
-
-impl Subject {
-    pub fn of(nr: u64, args: &[u64; 6]) -> Option<Self> {
-        const NO_FOLLOW: i32 = libc::AT_SYMLINK_NOFOLLOW;
-        /// They make no difference to a path that can be leased.
-        const IDLE: i32 = libc::AT_NO_AUTOMOUNT | libc::AT_EMPTY_PATH;
-        let [first, second, third, fourth, ..] = args.map(|arg| arg as i32);
-        let path = |follows_link, want| Self::Path { folder: libc::AT_FDCWD, follows_link, want };
-        let path_at = |flags: i32, idle: i32, want| {
-            let follows_link = flags & NO_FOLLOW == 0;
-            (flags & !(idle | NO_FOLLOW) == 0).then_some(Self::Path { folder: first, follows_link, want })
-        };
-        let access = |mode: i32| (0..=0o7).contains(&mode).then_some(Want::Access(mode as u32));
-        Some(match nr as i64 {
-            libc::SYS_stat => path(true, Want::Status),
-            libc::SYS_lstat => path(false, Want::Status),
-            libc::SYS_newfstatat => path_at(fourth, IDLE, Want::Status)?,
-            libc::SYS_statx if fourth >= 0 => {
-                path_at(third, IDLE | libc::AT_STATX_DONT_SYNC, Want::ExtendedStatus(fourth as u32))?
-            }
-            libc::SYS_access => path(true, access(second)?),
-            libc::SYS_faccessat => path_at(0, 0, access(third)?)?,
-            libc::SYS_faccessat2 => path_at(fourth, libc::AT_EACCESS, access(third)?)?,
-            libc::SYS_readlink if third > 0 => path(false, Want::Target),
-            libc::SYS_readlinkat if fourth > 0 => path_at(NO_FOLLOW, 0, Want::Target)?,
-            libc::SYS_getcwd => Self::WorkingFolder,
-            libc::SYS_getuid | libc::SYS_geteuid | libc::SYS_getgid | libc::SYS_getegid => Self::Itself,
-            libc::SYS_getresuid | libc::SYS_getresgid => Self::Itself,
-            libc::SYS_clock_getres if (0..=libc::CLOCK_BOOTTIME).contains(&first) => Self::Itself,
-            libc::SYS_getppid => Self::Parent,
-            _ => return None,
-        })
-    }
-
-    pub fn topic(self, path: Option<&[u8]>) -> Option<Topic> {
-        match self {
-            Self::Path { folder, follows_link, want } => {
-                let path = path?;
-                let has_origin = *path.first()? == b'/' || folder == libc::AT_FDCWD;
-                has_origin.then(|| Topic::Path { path: path.to_vec().into(), follows_link, want })
-            }
-            Self::WorkingFolder => Some(Topic::WorkingFolder),
-            Self::Itself | Self::Parent => None,
-        }
-    }
-}
-
 impl Query {
     pub fn new(context: LookupContext, topic: Topic) -> Self {
         let folder = if topic.depends_on_folder() { context.folder } else { [0; 3] };
@@ -172,6 +106,18 @@ impl Query {
 }
 
 impl Topic {
+    pub fn of(subject: Subject, path: Option<&[u8]>) -> Option<Self> {
+        match subject {
+            Subject::Path { folder, follows_link, want } => {
+                let path = path?;
+                let has_origin = *path.first()? == b'/' || folder == libc::AT_FDCWD;
+                has_origin.then(|| Self::Path { path: path.to_vec().into(), follows_link, want })
+            }
+            Subject::WorkingFolder => Some(Self::WorkingFolder),
+            Subject::Itself | Subject::Parent => None,
+        }
+    }
+
     pub fn may_be_leased(&self) -> bool {
         let Self::Path { path, .. } = self else { return true };
         (1..=LONGEST_PATH).contains(&path.len()) && !path.starts_with(b"/proc/") && !path.starts_with(b"/sys/")

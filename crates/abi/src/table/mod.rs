@@ -10,6 +10,7 @@ macro_rules! calls {
 }
 
 mod descriptors;
+pub mod exact;
 mod files;
 mod ioctl;
 mod ipc;

@@ -167,7 +167,7 @@ impl Owed {
     /// For the descriptor and the flags of each `Open`, `open` gives the number under which the deputy has the file. One that stays open gets its true number at
     /// the end, and that is returned.
     fn write_calls(&self, script: &mut Script, mut open: impl FnMut(&mut Script, i32, i32) -> i32) -> Option<i32> {
-        let mut new: Option<NewFile> = None;
+        let (mut new, mut record) = (None::<NewFile>, None);
         for call in &self.calls {
             let of_new = new.filter(|new| Some(new.descriptor) == call.descriptor()).map(|new| new.number);
             let number = of_new.or(call.descriptor()).unwrap_or_default() as u64;
@@ -176,6 +176,12 @@ impl Owed {
                     new = Some(NewFile { descriptor, number: open(script, descriptor, flags), flags });
                 }
                 Deferred::Seek { position, .. } => _ = script.attempt(SYS_lseek, &[number, position, SEEK_SET as u64]),
+                // ext4 misses the rewinding of a folder that has been put at its end without ever having been read.
+                Deferred::List { position, .. } => {
+                    let record = *record.get_or_insert_with(|| script.room(size_of::<dirent64>() / 8));
+                    script.attempt(SYS_getdents64, &[number, record, size_of::<dirent64>() as u64]);
+                    script.attempt(SYS_lseek, &[number, position, SEEK_SET as u64]);
+                }
                 Deferred::CloseOnExec { is_set, .. } => {
                     new.iter_mut().for_each(|it| it.flags = it.flags & !O_CLOEXEC | if is_set { O_CLOEXEC } else { 0 });
                 }
@@ -185,7 +191,13 @@ impl Owed {
                 }
                 Deferred::Map { ref range, protection, flags, offset, .. } => {
                     let [start, len] = span(range);
-                    script.call(SYS_mmap, &[start, len, protection, flags | MAP_FIXED as u64, number, offset]);
+                    // `RLIMIT_DATA` may refuse the deputy what it has allowed the body, whose `mprotect` the deputy is not told of.
+                    // It needs no right to write until the process returns, and then all its mappings get the body's rights.
+                    let unwritable = protection & !(PROT_WRITE as u64);
+                    script.call(SYS_mmap, &[start, len, unwritable, flags | MAP_FIXED as u64, number, offset]);
+                    if unwritable != protection {
+                        script.attempt(SYS_mprotect, &[start, len, protection]);
+                    }
                 }
                 Deferred::Unmap(ref range) => _ = script.call(SYS_munmap, &span(range)),
                 Deferred::ListActions => {}

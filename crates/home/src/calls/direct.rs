@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roam_abi::filter::{Exposure, exposure};
 use roam_abi::table;
 use roam_faults::Bug;
 use roam_net::channel::Outbox;
@@ -362,6 +363,7 @@ impl Loan {
         let affected = Affected::by(packet);
         let is_special = match packet.nr() as i64 {
             _ if table::changes_mappings(packet.nr()) => true,
+            _ if exposure(packet.nr(), packet.args()) == Some(Exposure::ToCache) => true,
             _ if spare::shows_own(packet) || spare::shows_any(packet) => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ if affected == Affected::None => false,
@@ -388,7 +390,7 @@ impl Loan {
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),
             libc::SYS_recvmmsg => true,
-            _ if table::changes_mappings(nr) => true,
+            _ if table::changes_mappings(nr) || table::exact::removes_name(nr) => true,
             _ if views::is_read(nr) && self.reads_views => true,
             _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
             _ => privileges::may_change(nr, args) || Affected::by(packet) == Affected::All,

@@ -16,6 +16,8 @@ const MOST_DELETED_BYTES: u64 = 64 << 20;
 /// Deleted files are looked for whenever files of this size have been pinned.
 const SWEEP_BYTES: u64 = MOST_DELETED_BYTES / 8;
 
+pub const SHORT_OF_ROOM: &str = "a replay would need a file that it has unmapped, on a disk that is short of room";
+
 /// Where a body maps copies, and of what.
 #[derive(Clone, Default)]
 pub struct MappedCopies {
@@ -29,12 +31,16 @@ impl MappedCopies {
         self.parts.push((range, source));
     }
 
-    /// That range has been unmapped, or mapped anew.
-    pub fn remove(&mut self, gone: &Range<u64>) {
+    /// That range has been unmapped, or mapped anew. Returns the files that are now mapped nowhere.
+    pub fn remove(&mut self, gone: &Range<u64>) -> Vec<Arc<Source>> {
+        let mut sources = Vec::new();
         for (range, source) in self.parts.extract_if(.., |(range, _)| overlaps(range, gone)).collect::<Vec<_>>() {
             let left = ranges::subtract(&[range], std::slice::from_ref(gone));
             self.parts.extend(left.into_iter().map(|range| (range, source.clone())));
+            sources.push(source);
         }
+        sources.retain(|source| !self.sources().any(|mapped| Arc::ptr_eq(mapped, source)));
+        sources
     }
 
     pub fn sources(&self) -> impl Iterator<Item = &Arc<Source>> {
@@ -133,13 +139,21 @@ impl PinnedFiles {
         self.unswept_bytes >= SWEEP_BYTES
     }
 
-    pub fn sweep(&mut self, mapped: &MappedCopies, lacks_descriptors: bool) {
-        self.unswept_bytes = 0;
+    /// Those that only the log holds.
+    pub fn unmapped(&self, mapped: &MappedCopies) -> Vec<Arc<Source>> {
         let mut unmapped: HashMap<_, _> = self.pinned.iter().map(|(key, (source, _))| (*key, source)).collect();
         mapped.sources().for_each(|source| _ = unmapped.remove(&Arc::as_ptr(source).addr()));
-        let deleted = unmapped.values().filter(|source| source.file().is_deleted());
+        unmapped.into_values().cloned().collect()
+    }
+
+    pub fn sweep(&mut self, mapped: &MappedCopies, lacks_descriptors: bool) {
+        self.unswept_bytes = 0;
+        let unmapped = self.unmapped(mapped);
+        let deleted = unmapped.iter().filter(|source| source.file().is_deleted());
         self.burden = if lacks_descriptors && !unmapped.is_empty() {
             Some("its job has mapped more files than home can keep for a replay")
+        } else if unmapped.iter().any(|source| source.file().is_in_the_way()) {
+            Some(SHORT_OF_ROOM)
         } else {
             let is_over = deleted.map(|source| source.id.len).sum::<u64>() > MOST_DELETED_BYTES;
             is_over.then_some("it has deleted more of the files that it had mapped than home can keep for a replay")

@@ -114,9 +114,11 @@ impl Held {
         if self.watch.is_guarded.get() && (self.file.server.is_local() || has_strangers(false)) {
             return !has_strangers(false);
         }
+        // A file that can be compared needs no guess at who its writer is.
+        let is_own_writer = self.file.is_writer && self.watch.stamp.len > MOST_COMPARED_BYTES;
         // The first store through a mapping that has gone again has changed the file's times, where any does.
         let may_differ = writers::is_mapped_for_stores(self.file.place.as_fd())
-            || self.file.server.hides_mapped_writes() && has_strangers(self.file.is_writer)
+            || self.file.server.hides_mapped_writes() && has_strangers(is_own_writer)
             || self.pages.get().is_some_and(|pages| pages.differ.get())
             || self.file.cached_version().is_some_and(|version| version.stamp() != self.watch.stamp);
         !may_differ || self.has_same_bytes()

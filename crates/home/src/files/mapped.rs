@@ -11,7 +11,7 @@ use roam_os::disk::HeldFile;
 use roam_os::maps::Region;
 use roam_os::task::{path_of, reopen};
 use roam_os::tracee::Tracee;
-use roam_os::{private_mounts, writers};
+use roam_os::{private_mounts, room, writers};
 use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statat, statx};
 
 use super::server::{FileServer, FileServers};
@@ -26,6 +26,7 @@ pub struct Mapped {
     pub server: Arc<FileServer>,
     pub identity: Identity,
     /// Whether the mapping was made from a descriptor for writing, and so counts as one of the file's writers.
+    /// Only a guess: Linux may tell this of an earlier mapping at the same addresses.
     pub is_writer: bool,
     /// Whether its name is that of a shared library.
     is_library: bool,
@@ -97,6 +98,11 @@ impl Mapped {
         name.ends_with(b" (deleted)") || name.starts_with(b".nfs")
     }
 
+    /// Whether a write could fail for want of its room, if it were deleted and the keeper still held it.
+    pub fn is_in_the_way(&self) -> bool {
+        self.server.is_local() && !room::may_hold(&*self.place)
+    }
+
     pub fn is_memfd(&self) -> bool {
         self.name().as_os_str().as_encoded_bytes().starts_with(b"/memfd:")
     }
@@ -124,7 +130,12 @@ impl Mapped {
     /// For use on a thread of its server.
     pub fn open(&self) -> io::Result<File> {
         // Without `O_NONBLOCK`, a lease on the file would keep this waiting for its holder.
-        private_mounts::reopen(&self.place, OFlags::RDONLY | OFlags::NONBLOCK)
+        let open = |flags| private_mounts::reopen(&self.place, OFlags::RDONLY | OFlags::NONBLOCK | flags);
+        // The process's `mmap` has set the time of last access, unless it has that flag. Only a file's owner may ask for it.
+        match open(OFlags::NOATIME) {
+            Err(error) if error.raw_os_error() == Some(libc::EPERM) => open(OFlags::empty()),
+            opened => opened,
+        }
     }
 
     /// What home's kernel last knew. `None` on a FUSE mount that refuses the keeper.

@@ -147,6 +147,10 @@ impl<T: Send + Sync> Remote<T> {
 
 impl<T: Send + Sync> Drop for Remote<T> {
     fn drop(&mut self) {
+        // A file that is closed later would be in the way of a lease or an unmount that the job has been promised.
+        if self.server.is_local() && !self.server.copies_up() {
+            return;
+        }
         let (value, server) = (self.value.take(), self.server.clone());
         let close = move || {
             drop(value);

@@ -25,12 +25,13 @@ pub struct Sources {
 /// A file that had the bytes of `id`, and has been watched since before they were read.
 pub struct Source {
     pub id: FileId,
-    pub held: Arc<Held>,
     /// Only while a host fetches it, since FUSE hides a deleted file that is open.
     open: Locked<Option<Arc<Remote<Blob>>>>,
     /// See `keep_open`. Its descriptor counts as one more source.
     kept: OnceLock<(Arc<Remote<Blob>>, Arc<()>)>,
     counted: Arc<()>,
+    /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
+    pub held: Arc<Held>,
 }
 
 impl Sources {

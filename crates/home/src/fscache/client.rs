@@ -12,6 +12,7 @@ use roam_protocol::fscache::{CacheLease, ToCache};
 use roam_protocol::link::ToHost;
 use tokio::sync::{Notify, Semaphore};
 
+pub(super) const UNTOLD_CHANGE: &str = "a guest of that host has yet to be told of a change";
 const MOST_READS_AT_ONCE: usize = 4;
 /// With more messages than this waiting for the link, no contents are added.
 const SHORT_QUEUE: usize = 64;

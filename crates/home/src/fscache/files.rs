@@ -5,10 +5,11 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use anyhow::{bail, ensure};
+use roam_abi::table::exact::is_read_plainly;
 use roam_os::disk::HeldFile;
 use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::fscache::{BLOCK_BYTES, CachedFile, Grant, MOST_BLOCKS};
@@ -27,6 +28,26 @@ const SHORT_QUEUE: usize = 64;
 const ATIME_LASTS_S: u64 = 24 * 3600 - 60;
 /// Some 6,000 names.
 pub const LONGEST_LISTING_BYTES: usize = 256 << 10;
+
+/// The removal of a smaller file does not wait for the keeper to let go of it. Its disk has a thousand times as much to spare.
+pub const LARGE_BYTES: u64 = 1 << 20;
+
+/// The large ones among some held files, for as long as anybody holds them.
+#[derive(Default)]
+pub struct LargeFiles(Vec<Weak<HeldFile>>);
+
+impl LargeFiles {
+    pub fn note(&mut self, file: &Arc<HeldFile>) {
+        if file.metadata().is_ok_and(|status| status.len() >= LARGE_BYTES) {
+            self.0.retain(|file| file.strong_count() > 0);
+            self.0.push(Arc::downgrade(file));
+        }
+    }
+
+    pub fn has_deleted(&self) -> bool {
+        self.0.iter().filter_map(Weak::upgrade).any(|file| file.is_deleted())
+    }
+}
 
 /// A `struct stat`.
 pub type Status = [u64; 18];
@@ -54,7 +75,8 @@ pub fn lend(watcher: &mut Watcher, host: &Arc<CacheClient>, process: &Task, desc
     let inode = Inode::from(process.descriptor_status(descriptor)?);
     ensure!(inode.is_file());
     let (atime, file) = (watcher.atime(&inode)?, borrow_descriptor(process.tid(), descriptor)?);
-    let is_plain = !fcntl_getfl(&file)?.intersects(OFlags::ACCMODE | OFlags::PATH | OFlags::DIRECT);
+    let flags = fcntl_getfl(&file)?;
+    let is_plain = is_read_plainly(flags.bits() as i32) && !flags.contains(OFlags::RDWR);
     ensure!(is_plain && Inode::of(&file)? == inode);
     // The first look spares a file the watch, and the second is the one that the lease covers.
     let lease = watcher.lease_contents(&file, &inode, unmarked_until_s(atime, &file)?)?;

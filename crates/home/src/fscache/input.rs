@@ -50,6 +50,8 @@ struct Asker {
     cache: Arc<CacheServer>,
     client: Arc<CacheClient>,
     seat: Seat,
+    /// See `CacheServer::ask`.
+    is_up_to_date: Box<dyn Fn() -> bool + Send + Sync>,
     /// Pieces are read no faster than the link takes them, since a few bytes from the host ask for a great many.
     sending: Semaphore,
 }
@@ -62,12 +64,18 @@ impl Default for Inputs {
 }
 
 impl InputServer {
-    pub fn new(cache: &Arc<CacheServer>, client: &Arc<CacheClient>, peer: Peer) -> Self {
+    pub fn new(
+        cache: &Arc<CacheServer>,
+        client: &Arc<CacheClient>,
+        peer: Peer,
+        is_up_to_date: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
         let seat = cache.inputs.swarm.lock().join(peer);
         let host = Arc::new(Asker {
             cache: cache.clone(),
             client: client.clone(),
             seat,
+            is_up_to_date: Box::new(is_up_to_date),
             sending: Semaphore::new(PIECES_AT_ONCE),
         });
         let ((questions, mut asked), asker, mut task) = (mpsc::channel(MOST_QUESTIONS), host.clone(), JoinSet::new());
@@ -117,7 +125,8 @@ impl Asker {
     }
 
     async fn lend(&self, number: u64, pid: Option<Pid>, request: LoanRequest) -> Option<()> {
-        let lent = self.cache.loans.lend(&self.client, (pid?, request), |grant| self.send(number, Answer::Loan(grant)));
+        let send = |grant| self.send(number, Answer::Loan(grant));
+        let lent = self.cache.loans.lend(&self.client, (pid?, request), &self.is_up_to_date, send);
         lent.await.inspect_err(|error| tracing::debug!(?pid, "a file is not lent: {error:#}")).ok()
     }
 

@@ -8,6 +8,7 @@ mod files;
 mod input;
 mod kept;
 mod leases;
+mod letting_go;
 mod loans;
 mod mounts;
 mod paths;
@@ -28,7 +29,6 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::fscache::{CacheLease, CacheRequest, Grant, MOST_DESCRIPTORS, ToCache};
-use roam_protocol::lease::LOST_AFTER_NS;
 use roam_protocol::link::{Order, ToHost};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
@@ -36,13 +36,14 @@ use tokio::runtime::{Builder, Handle};
 use tokio::time::MissedTickBehavior;
 
 pub use self::client::CacheClient;
+pub use self::files::LARGE_BYTES;
 pub use self::input::InputServer;
 pub use self::kept::FilePin;
 use self::kept::KeptFiles;
 use self::mounts::Inode;
 use self::paths::Rights;
 pub use self::reading::Reading;
-pub use self::shared_files::{SharedFiles, SurveyBudget};
+pub use self::shared_files::{SharedFiles, SurveyBudget, is_input};
 use self::view::{Entries, Trail};
 use self::watcher::Watcher;
 use crate::files::Files;
@@ -52,7 +53,6 @@ use crate::files::inotify::{Client, Inotify, PAUSE};
 const LONGEST_READ_BYTES: u64 = 64 << 20;
 /// For what raises no event.
 const ROUND: Duration = Duration::from_millis(250);
-const LETTING_GO_POLL: Duration = Duration::from_millis(20);
 
 pub struct CacheServer {
     inotify: Arc<Inotify>,
@@ -61,6 +61,8 @@ pub struct CacheServer {
     trail: Arc<Mutex<Trail>>,
     /// Started at the first request.
     thread: OnceLock<Option<Handle>>,
+    /// Held while kept files are being closed.
+    closing: Arc<tokio::sync::Mutex<()>>,
     inputs: input::Inputs,
     loans: Arc<loans::Loans>,
     pub rehearsals: Arc<rehearsals::Rehearsals>,
@@ -90,17 +92,26 @@ impl CacheServer {
             state,
             trail: Arc::default(),
             thread: OnceLock::new(),
+            closing: Arc::default(),
             inputs: Default::default(),
         }
     }
 
-    /// `pid` is that of the process whose thread asks, if its live body is on `host`.
-    pub async fn answer(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, request: CacheRequest) {
-        let answer = move |server: &Arc<Self>, state: &mut State, host: &Arc<CacheClient>| {
-            let grant = pid.and_then(|pid| server.grant(state, host, pid, request).ok());
-            host.send(ToCache::Granted(grant.unwrap_or_default()));
+    /// `pid` is that of the process whose thread asks, if its live body is on `host`. For `is_up_to_date`, see `ask`.
+    pub async fn answer(
+        self: &Arc<Self>,
+        host: &Arc<CacheClient>,
+        pid: Option<Pid>,
+        request: CacheRequest,
+        is_up_to_date: impl Fn() -> bool,
+    ) {
+        let grant = move |server: &Arc<Self>, state: &mut State, host: &Arc<CacheClient>| {
+            server.grant(state, host, pid?, request).ok()
         };
-        self.on_own_thread(host, answer).await
+        let grant = self.on_own_thread(host, grant).await.filter(|_| is_up_to_date());
+        let state = self.state.lock();
+        let stands = |grant: &Grant| state.watcher.as_ref().is_some_and(|watcher| watcher.leases.stand(&grant.leases));
+        host.send(ToCache::Granted(grant.filter(stands).unwrap_or_default()));
     }
 
     /// Grants a file that has just been opened, without waiting for the request that most opens are followed by.
@@ -119,28 +130,22 @@ impl CacheServer {
         self.on_own_thread(host, offer).await
     }
 
-    /// Revokes whatever a call that has returned by now has changed. Returns how many revocations `host` has been sent.
-    pub fn catch_up_for(&self, host: &CacheClient) -> u64 {
-        self.loans.catch_up_for(host);
-        let mut state = self.state.lock();
-        state.watcher.iter_mut().for_each(Watcher::catch_up);
-        host.revocations()
+    /// Revokes whatever a call that has returned by now has changed. Only the loans of these hosts are looked at.
+    pub fn catch_up_for<'a>(&self, hosts: impl Iterator<Item = &'a CacheClient>) {
+        hosts.for_each(|host| self.loans.catch_up_for(host));
+        self.state.lock().watcher.iter_mut().for_each(Watcher::catch_up);
     }
 
     /// What is now at this place of a file that was granted under this lease. Waits for the disk.
     pub fn read_again(&self, lease: CacheLease, offset: u64, len: u64) -> Option<Vec<u8>> {
-        let file = self.state.lock().kept.as_ref()?.get(lease).filter(|_| len <= LONGEST_READ_BYTES)?;
+        let kept = self.state.lock().kept.as_ref()?.get(lease).filter(|_| len <= LONGEST_READ_BYTES)?;
+        let file = kept.open()?;
         let mut bytes = vec![0; len as usize];
         file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
     }
 
     pub fn pin(&self, lease: CacheLease) -> Option<FilePin> {
         self.state.lock().kept.as_ref()?.pin(lease)
-    }
-
-    /// To be called now and then, while the job has a host.
-    pub fn sweep(&self) {
-        self.state.lock().kept.iter_mut().for_each(KeptFiles::sweep);
     }
 
     /// For good: one of the job's processes could tell that its files are being cached.
@@ -153,17 +158,6 @@ impl CacheServer {
 
     pub fn is_stopped(&self) -> bool {
         self.state.lock().is_stopped
-    }
-
-    /// After `stop`, returns when the view's files are closed. They would keep a file system busy, or a file from being leased.
-    pub async fn let_go(&self) {
-        for _ in 0..LOST_AFTER_NS / LETTING_GO_POLL.as_nanos() as u64 {
-            self.make_round();
-            if !self.rehearsals.holds_files() && !self.state.lock().entries.holds_files() {
-                break;
-            }
-            tokio::time::sleep(LETTING_GO_POLL).await;
-        }
     }
 
     /// A process of the job has Landlock rules, or is about to have.
@@ -232,11 +226,11 @@ impl CacheServer {
         self.thread.get_or_init(start).as_ref()
     }
 
-    async fn on_own_thread(
+    async fn on_own_thread<T: Send + 'static>(
         self: &Arc<Self>,
         host: &Arc<CacheClient>,
-        work: impl FnOnce(&Arc<Self>, &mut State, &Arc<CacheClient>) + Send + 'static,
-    ) {
+        work: impl FnOnce(&Arc<Self>, &mut State, &Arc<CacheClient>) -> T + Send + 'static,
+    ) -> T {
         let (server, host) = (self.clone(), host.clone());
         let work = async move { work(&server, &mut server.state.lock(), &host) };
         match self.thread() {
@@ -250,6 +244,7 @@ impl CacheServer {
         self.rehearsals.make_round(is_stopped);
         let State { watcher: Some(watcher), entries, .. } = &mut *self.state.lock() else { return };
         watcher.expire();
+        watcher.review_held();
         entries.sweep(&mut watcher.leases);
     }
 

@@ -5,13 +5,11 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 
+use roam_abi::table::exact::FileSystem;
 use roam_os::procfs::{self, Mount};
 use roam_os::task::{Task, cached_status};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags, Statx, makedev};
-
-/// Those that nothing but this kernel changes, and only through calls that inotify reports.
-pub const LOCAL: [&str; 10] = ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "zfs", "squashfs", "erofs"];
 
 /// What never changes about a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,14 +100,12 @@ impl Mounts {
 }
 
 fn local_mount(mount: Mount) -> Option<(u64, Atime)> {
-    LOCAL.contains(&mount.kind.as_str()).then(|| (mount.id, Atime::of(&mount)))
+    FileSystem::named(&mount.kind)?.is_watchable().then(|| (mount.id, Atime::of(&mount)))
 }
 
 fn unwatched_mount(mount: &Mount) -> Option<(u64, Unwatched)> {
-    let kind = mount.kind.split('.').next()?;
-    let (is_fuse, may_execute) =
-        (matches!(kind, "fuse" | "fuseblk"), mount.options.split(',').all(|it| it != "noexec"));
-    (is_fuse || matches!(kind, "nfs" | "nfs4" | "overlay")).then_some((mount.id, Unwatched { is_fuse, may_execute }))
+    let (system, may_execute) = (FileSystem::named(&mount.kind)?, mount.options.split(',').all(|it| it != "noexec"));
+    (!system.is_watchable()).then_some((mount.id, Unwatched { is_fuse: system == FileSystem::Fuse, may_execute }))
 }
 
 #[cfg(test)]

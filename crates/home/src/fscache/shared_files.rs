@@ -67,12 +67,13 @@ impl SurveyBudget {
 /// Whether it has a plain file open only for reading.
 pub fn has_input_file(Pid(pid): Pid) -> bool {
     let Ok(process) = Task::of(pid) else { return false };
-    // A descriptor's link has the mode in which it was opened.
-    let is_input = |number: i32| {
-        statat(&process, format!("fd/{number}"), AtFlags::SYMLINK_NOFOLLOW)
-            .is_ok_and(|link| link.st_mode & 0o600 == 0o400)
-    };
-    open_descriptors(&process).iter().flatten().any(|(number, inode)| inode.is_file() && is_input(*number))
+    open_descriptors(&process).iter().flatten().any(|(number, inode)| inode.is_file() && is_input(&process, *number))
+}
+
+/// Whether the descriptor is open only for reading. Its link has the mode in which it was opened.
+pub fn is_input(process: &Task, descriptor: i32) -> bool {
+    statat(process, format!("fd/{descriptor}"), AtFlags::SYMLINK_NOFOLLOW)
+        .is_ok_and(|link| link.st_mode & 0o600 == 0o400)
 }
 
 /// Its plain files. `None` if it has too many descriptors, or could send and receive them.

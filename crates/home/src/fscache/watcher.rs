@@ -12,13 +12,14 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use roam_os::disk::HeldFile;
 use roam_os::procfs::Stat;
+use roam_os::room::{is_ample_beside, may_hold};
 use roam_os::task::{Task, reopen};
 use roam_os::writers::may_have_writers;
 use roam_protocol::Pid;
 use roam_protocol::fscache::CacheLease;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
-use rustix::fs::OFlags;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
+use rustix::fs::{FileType, OFlags};
 use rustix::process::{PidfdFlags, Resource, getrlimit, pidfd_open};
 use tokio::io::unix::AsyncFd;
 
@@ -72,7 +73,7 @@ pub struct Watcher {
 #[derive(Default)]
 struct Watched {
     leases: HashMap<Aspect, CacheLease>,
-    /// Set if its status is leased. A plain file is open for reading.
+    /// Set if its status is leased. A plain file is open for reading only if its contents are too, since that breaks an `F_SETLEASE`.
     held: Option<(Arc<HeldFile>, Status)>,
 }
 
@@ -175,6 +176,28 @@ impl Watcher {
         due.into_iter().for_each(|id| self.revoke(id, &[Aspect::Status, Aspect::Contents]));
     }
 
+    /// Lets go of what is in the way, although no event says so: a folder that has been removed, whose watchers are told only
+    /// once nobody holds it, and the files of a disk that has run short of room.
+    pub fn review_held(&mut self) {
+        let held = self
+            .watched
+            .iter()
+            .filter_map(|(id, watched)| watched.held.as_ref().map(|(file, status)| (*id, file, status)));
+        let (mut unwanted, mut by_owners) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        for (id, file, &[device, _, _, mode_and_user, group, _, _, _, blocks, ..]) in held {
+            let is_folder = FileType::from_raw_mode(mode_and_user as u32) == FileType::Directory;
+            unwanted.extend((is_folder && file.is_deleted()).then_some(id));
+            by_owners.entry((device, mode_and_user >> 32, group)).or_default().push((blocks, id, file));
+        }
+        for files in by_owners.values() {
+            // Where there is room for the largest, there is for all.
+            if files.iter().max_by_key(|(blocks, ..)| blocks).is_some_and(|(.., file)| !is_ample_beside(file)) {
+                unwanted.extend(files.iter().filter(|(.., file)| !may_hold(file)).map(|(_, id, _)| id));
+            }
+        }
+        unwanted.into_iter().for_each(|id| self.revoke(id, &[Aspect::Status, Aspect::Contents]));
+    }
+
     pub fn forget_all(&mut self) {
         self.leases.revoke_all();
         for id in self.watched.keys().copied().collect::<Vec<_>>() {
@@ -197,11 +220,15 @@ impl Watcher {
         };
         let id = self.inotify.add_local(Client::Cache, file, ITSELF | events)?;
         let watched = self.watched.entry(id).or_default();
-        if has_status && watched.held.is_none() {
-            match hold(file, inode) {
-                Ok(held) => watched.held = Some(held),
+        let must_open = inode.is_file() && aspect == Aspect::Contents && !watched.leases.contains_key(&aspect);
+        if has_status && (watched.held.is_none() || must_open) {
+            match hold(file, inode, must_open) {
+                // A change since the status was first leased must still show.
+                Ok((file, status)) => {
+                    watched.held = Some((file, watched.held.take().map_or(status, |(_, first)| first)))
+                }
                 Err(error) => {
-                    self.forget(id);
+                    self.revoke(id, &[Aspect::Status, Aspect::Contents]);
                     return Err(error);
                 }
             }
@@ -266,8 +293,9 @@ impl Watcher {
 }
 
 /// The keeper's own descriptor: a duplicate of the program's would keep its locks alive.
-fn hold(file: &OwnedFd, inode: &Inode) -> anyhow::Result<(Arc<HeldFile>, Status)> {
-    let how = if inode.is_file() { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
+fn hold(file: &OwnedFd, inode: &Inode, is_for_reading: bool) -> anyhow::Result<(Arc<HeldFile>, Status)> {
+    ensure!(may_hold(file), "its disk is short of room");
+    let how = if is_for_reading { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
     let file = reopen(file, how)?;
     ensure!(!inode.is_file() || !may_have_writers(&file), "it may have a writer");
     let status = status_of(&file)?;

@@ -155,7 +155,7 @@ impl Connection {
     /// That of the last pass will do, unless a message has been queued since.
     fn preface(&self) -> Preface {
         let ready = self.host.ready_stamp.lock().take().filter(|(count, _)| *count == self.host.outbox.count());
-        let stamp = ready.map_or_else(|| self.shared.stamp_and_catch_up(&self.host), |(_, stamp)| stamp);
+        let stamp = ready.map_or_else(|| self.shared.stamp_and_catch_up([&*self.host]), |(_, stamp)| stamp);
         Preface { stamp, revocations: self.host.cache.revocations() }
     }
 
@@ -242,8 +242,7 @@ impl Recipient for Connection {
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token, received })
             }
             ToHome::Ask(epoch, ask) => {
-                let host = self.host.clone();
-                let is_up_to_date = move || host.guests.get().is_some_and(|guests| guests.are_up_to_date(&host));
+                let is_up_to_date = self.host.check_of_guests();
                 self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask, is_up_to_date)
             }
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),

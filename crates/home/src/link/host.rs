@@ -195,6 +195,12 @@ impl Host {
         self.is_behind.load(Relaxed)
     }
 
+    /// Must hold before the host is sent anything new about a file, unless that comes with a reply.
+    pub fn check_of_guests(self: &Arc<Self>) -> impl Fn() -> bool + Send + Sync + use<> {
+        let host = self.clone();
+        move || host.guests.get().is_some_and(|guests| guests.are_up_to_date(&host))
+    }
+
     pub fn is_in_use(&self) -> bool {
         Arc::strong_count(&self.users) > 1 || self.holder.image_count() > 0
     }

@@ -57,9 +57,11 @@ impl Passes {
             for (result, Write { host, epoch, call }) in done.drain(..) {
                 host.outbox.redeem(1);
                 host.direct.finish_write(epoch, call, result, current);
+                // Its latest count is the one that matters.
+                answered.pop_if(|(_, last)| Arc::ptr_eq(last, &host));
                 answered.push((host.outbox.count(), host));
             }
-            let stamp = shared.stamp_and_catch_up(&answered[0].1);
+            let stamp = shared.stamp_and_catch_up(answered.iter().map(|(_, host)| &**host));
             answered.drain(..).for_each(|(count, host)| *host.ready_stamp.lock() = Some((count, stamp.clone())));
         }
     }

@@ -29,11 +29,11 @@ pub struct Shared {
 }
 
 impl Shared {
-    /// Revokes what has changed, on this host and all others. The stamp comes first, so that no clock reading that it allows is
-    /// later than a change that is missed.
-    pub(super) fn stamp_and_catch_up(&self, host: &Host) -> Stamp {
+    /// Revokes what has changed: the loans of these hosts, and the leases of all. The stamp holds only for these hosts. It comes
+    /// first, so that no clock reading that it allows is later than a change that is missed.
+    pub(super) fn stamp_and_catch_up<'a>(&self, hosts: impl IntoIterator<Item = &'a Host>) -> Stamp {
         let stamp = self.stamper.lock().stamp();
-        self.cache.catch_up_for(&host.cache);
+        self.cache.catch_up_for(hosts.into_iter().map(|host| &*host.cache));
         stamp
     }
 }

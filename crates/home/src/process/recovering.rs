@@ -196,6 +196,12 @@ impl Process {
         }
     }
 
+    /// Whether its log holds such a file, although the process has unmapped that.
+    pub fn has_unmapped_pin(&self, is_such: impl Fn(&Source) -> bool) -> bool {
+        let known = self.recovery.start.as_ref().zip(self.role.deputy());
+        known.is_some_and(|(start, deputy)| start.files.unmapped(&deputy.copies).iter().any(|source| is_such(source)))
+    }
+
     /// At home it needs no log, and it leaves again with a new image.
     pub fn recall_if_files_are_a_burden(&mut self) {
         if let Some(reason) = self.recovery.start.as_ref().and_then(|start| start.files.burden) {

@@ -58,7 +58,7 @@ pub enum Known {
 /// A plain file or a folder that may be opened for reading.
 pub struct ViewFile {
     pub held: HeldId,
-    /// Already set. Its lease covers the contents and the status, and not the path.
+    /// Already set. Its leases cover the contents and the status, and a folder's path too.
     pub grant: Requested,
     /// For a folder, all that `getdents64` gives.
     pub listing: Option<Rc<[u8]>>,
@@ -158,7 +158,9 @@ impl FileCache {
             Fact::Covered => Known::Covered,
             Fact::Answer(result, bytes) => Known::Answer(result, bytes.into_vec()),
             Fact::Opened { held, file, listing } => {
-                let mut grant = Grant { leases: vec![file.lease], file: Some(file) };
+                // A folder's removal is reported only to the one above it.
+                let leases = if listing.is_some() { leases.clone() } else { vec![file.lease] };
+                let mut grant = Grant { leases, file: Some(file) };
                 self.take_in(&mut grant);
                 let listing = listing.map(|listing| listing.into_vec().into());
                 Known::File(Rc::new(ViewFile { held, grant: Requested::new(grant.into()), listing }))

@@ -264,6 +264,11 @@ impl Session {
         }
     }
 
+    /// Until home hears this, it holds the files whose leases it has revoked.
+    pub fn tell_passed(&self) {
+        self.cache.borrow_mut().newly_passed().inspect(|passed| self.outbox.send(ToHome::Passed(*passed)));
+    }
+
     fn wake_bodies(&self) {
         self.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
     }
@@ -287,7 +292,7 @@ impl Session {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
             self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get(), received: bytes.received() });
-            self.cache.borrow_mut().newly_passed().inspect(|passed| self.outbox.send(ToHome::Passed(*passed)));
+            self.tell_passed();
             let reports = self.reports();
             if !reports.is_empty() && !self.is_lapsed() {
                 self.outbox.send(ToHome::Reports(reports));

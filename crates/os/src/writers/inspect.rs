@@ -5,6 +5,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use roam_abi::table::exact::FileSystem;
 use rustix::fs::StatxAttributes;
 use rustix::time::{ClockId, clock_getres};
 
@@ -59,7 +60,7 @@ pub fn is_layers_file_at_rest(file: BorrowedFd) -> bool {
     }
     static KIND: Program = LazyLock::new(|| below(&[("inode", "i_sb"), ("super_block", "s_magic")], Last::Number));
     static WRITERS: Program = LazyLock::new(|| below(&[("inode", "i_writecount")], Last::Counter));
-    let is_known = |kind| kind != libc::TMPFS_MAGIC && super::COUNTING.contains(&kind) || super::IMAGES.contains(&kind);
+    let is_known = |kind| matches!(FileSystem::numbered(kind), Some(FileSystem::Disk | FileSystem::Image));
     run(&KIND, file).is_ok_and(|kind| is_known(i64::from(kind as u32)))
         && run(&WRITERS, file).is_ok_and(|count| count <= 0)
 }

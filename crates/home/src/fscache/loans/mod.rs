@@ -20,7 +20,7 @@ use rustix::fs::inotify::{ReadFlags, WatchFlags};
 use tokio::time::Instant;
 
 use self::opening::{Opening, Terms};
-use super::CacheClient;
+use super::client::{CacheClient, UNTOLD_CHANGE};
 use crate::files::inotify::{Client, Inotify, PAUSE};
 use crate::files::mapped::Version;
 use crate::files::server::FileServers;
@@ -84,6 +84,7 @@ impl Loans {
         self: &Arc<Self>,
         host: &Arc<CacheClient>,
         (pid, request): (Pid, LoanRequest),
+        is_up_to_date: impl Fn() -> bool,
         send: impl FnOnce(Grant),
     ) -> anyhow::Result<()> {
         let opening = Arc::new(Opening::find(pid, request.descriptor, |device| self.state.lock().servers.of(device))?);
@@ -92,6 +93,7 @@ impl Loans {
         let (running, began, examined) = (self.begin(host, &opening).await?, Instant::now(), opening.clone());
         let examining = opening.server.run(move || Ok(examined.examine()));
         let terms = opening.server.unless_stalled(0, examining).await??;
+        ensure!(is_up_to_date(), UNTOLD_CHANGE);
         let (mut state, end) = (self.state.lock(), began + terms.term);
         self.read_events(&mut state);
         let lease = state.note_opening(running.host, opening, &terms).loan(running.number);

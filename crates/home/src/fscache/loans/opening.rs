@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
+use roam_abi::table::exact::{FileSystem, is_read_plainly};
 use roam_os::disk::HeldFile;
 use roam_os::procfs::{self, Fields, Mount};
 use roam_os::task::{Task, borrow_descriptor, reopen};
@@ -18,7 +19,7 @@ use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags, statx};
 
 use crate::files::mapped::Version;
 use crate::files::server::FileServer;
-use crate::fscache::mounts::{Atime, Inode, LOCAL};
+use crate::fscache::mounts::{Atime, Inode};
 
 /// The default of NFS's `acregmin`. A loan costs a little before each batch, so one that is no longer used has to end.
 const LONGEST_TERM: Duration = Duration::from_secs(3);
@@ -64,7 +65,7 @@ impl Opening {
         let inode = Inode::from(Task::of(pid.0)?.descriptor_status(descriptor)?);
         ensure!(inode.is_file(), "it is not a plain file");
         let flags = OFlags::from_bits_retain(description(pid, descriptor)?.number("flags", 8) as u32);
-        ensure!(!flags.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT), "it is not read in the usual way");
+        ensure!(is_read_plainly(flags.bits() as i32), "it is not read in the usual way");
         let mount = procfs::mounts(pid.0)?.find(|mount| mount.id == inode.mount).context("it is on no mount")?;
         let (system, is_writable) = (System::of(&mount)?, flags.contains(OFlags::RDWR));
         ensure!(!is_writable || matches!(system, System::Disk | System::Tmpfs), "its writers cannot be counted");
@@ -157,17 +158,16 @@ impl Opening {
 
 impl System {
     fn of(mount: &Mount) -> anyhow::Result<Self> {
-        Ok(match mount.kind.split('.').next().unwrap_or_default() {
-            "tmpfs" => Self::Tmpfs,
-            "overlay" => Self::Overlay,
-            "fuse" | "fuseblk" => Self::Fuse,
+        Ok(match FileSystem::named(&mount.kind).with_context(|| format!("it is on {}", mount.kind))? {
+            FileSystem::Disk | FileSystem::Image => Self::Disk,
+            FileSystem::Tmpfs => Self::Tmpfs,
+            FileSystem::Overlay => Self::Overlay,
+            FileSystem::Fuse => Self::Fuse,
             // `noac` and `actimeo` show as this too.
-            "nfs" | "nfs4" => match mount.system_options.split(',').find_map(|it| it.strip_prefix("acregmin=")) {
+            FileSystem::Nfs => match mount.system_options.split(',').find_map(|it| it.strip_prefix("acregmin=")) {
                 Some(seconds) => Self::Nfs(Duration::from_secs(seconds.parse()?)),
                 None => Self::Nfs(LONGEST_TERM),
             },
-            kind if LOCAL.contains(&kind) => Self::Disk,
-            kind => bail!("it is on {kind}"),
         })
     }
 

@@ -105,6 +105,10 @@ impl Stage {
 
     /// Fails unless it is a server's folder that lacks the name. What `/proc` lacks for the keeper, it may have for the process.
     fn check_missing(&self, mut path: &[u8]) -> anyhow::Result<()> {
+        ensure!(
+            self.find(path, false).is_err_and(|errno| errno == Errno::NOENT),
+            "it is a link, which may lead anywhere"
+        );
         loop {
             ensure!(path != b"." && path != b"/");
             path = path.iter().rposition(|byte| *byte == b'/').map_or(b".", |slash| &path[..slash.max(1)]);

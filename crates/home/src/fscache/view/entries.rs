@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::files::sources::Source;
 use crate::fscache::client::CacheClient;
+use crate::fscache::files::LargeFiles;
 use crate::fscache::leases::CacheLeases;
 
 /// A piece takes 35 ms of a gigabit link at most, which is what a host loses if it needs only the first entry.
@@ -39,6 +40,7 @@ pub struct Entries {
     copies: HashMap<CacheLease, u64>,
     pieces: Vec<Weak<Piece>>,
     open_files: u64,
+    large: LargeFiles,
     /// Void slots that others have replaced since the last sweep.
     replaced: Vec<u64>,
     retiring: VecDeque<Retiring>,
@@ -91,6 +93,10 @@ impl Entries {
         self.open_files > 0
     }
 
+    pub fn holds_large_deleted(&self) -> bool {
+        self.large.has_deleted()
+    }
+
     pub fn get(&self, place: u64) -> Option<&Slot> {
         self.slots.get(&place)
     }
@@ -116,6 +122,7 @@ impl Entries {
         if let Fact::Opened { file, .. } = &entry.fact {
             self.openings.insert((file.lease, entry.query.context.rights), place);
         }
+        file.iter().for_each(|file| self.large.note(file));
         self.open_files += u64::from(file.is_some());
         self.slots.entry(place).or_insert(Slot { entry, file, made: Instant::now(), source: None, piece: None })
     }

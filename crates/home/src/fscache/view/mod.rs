@@ -28,6 +28,7 @@ use self::entries::{Piece, Slot};
 use self::facts::{Finding, Inquiry};
 use self::trail::Step;
 pub use self::trail::Trail;
+use super::client::UNTOLD_CHANGE;
 use super::leases::CacheLeases;
 use super::paths::{Origins, Rights};
 use super::rehearsals::Actor;
@@ -42,7 +43,6 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
 /// With a piece, a host gets so many further entries for each of its run, if they are in pieces already.
 const AHEAD_FOR_EACH: usize = 8;
 const LONGEST_RUN: u32 = 128;
-const UNTOLD_CHANGE: &str = "a guest of that host has yet to be told of a change";
 /// The keeper cuts a piece after so many steps of the trail, which take it some 20 ms.
 const STEPS_IN_PIECE: usize = 128;
 /// It waits so long for the scouts, and a follower for that piece.

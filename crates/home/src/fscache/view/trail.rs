@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use roam_abi::table::exact::PlainOpen;
 use roam_os::path_calls::{Note, PLACES, Recorder};
 use roam_protocol::Pid;
 use roam_protocol::leased_view::{Subject, Topic, Want};
@@ -171,17 +172,12 @@ impl Trail {
 
 /// `opened` has what each scout has opened last.
 fn step_of(Note { pid, nr, args, path }: &Note, opened: &mut HashMap<i32, Topic>) -> Option<Step> {
-    let open = |folder, flags: u64| {
-        let is_plain = flags as i32 & (libc::O_ACCMODE | libc::O_PATH | libc::O_NOFOLLOW) == 0;
-        is_plain.then_some(Subject::Path { folder, follows_link: true, want: Want::Open })
-    };
-    let subject = match *nr as i64 {
-        libc::SYS_mmap if args[3] as i32 & libc::MAP_ANONYMOUS == 0 => return opened.remove(pid).map(Step::Map),
-        libc::SYS_open => open(libc::AT_FDCWD, args[1]),
-        libc::SYS_openat => open(args[0] as i32, args[2]),
-        _ => Subject::of(*nr, args),
-    };
-    let topic = subject?.topic(Some(path)).filter(Topic::may_be_leased)?;
+    if *nr == libc::SYS_mmap as u64 && args[3] as i32 & libc::MAP_ANONYMOUS == 0 {
+        return opened.remove(pid).map(Step::Map);
+    }
+    let open = |PlainOpen { folder, .. }| Subject::Path { folder, follows_link: true, want: Want::Open };
+    let subject = PlainOpen::of(*nr, args).map(open).or_else(|| Subject::of(*nr, args));
+    let topic = Topic::of(subject?, Some(path)).filter(Topic::may_be_leased)?;
     if matches!(topic, Topic::Path { want: Want::Open, .. }) {
         opened.insert(*pid, topic.clone());
     }

@@ -1,13 +1,15 @@
 //! Follows what a process does that bears on the caching of its files: see `fscache::SharedFiles`.
 
+use anyhow::{anyhow, ensure};
 use roam_abi::filter::{Exposure, exposure};
+use roam_os::room::is_installed;
 use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::fscache::opens_input;
 use roam_protocol::link::Order;
 use roam_protocol::marshal::Packet;
 
-use crate::fscache::SharedFiles;
+use crate::fscache::{LARGE_BYTES, SharedFiles};
 use crate::process::Process;
 
 impl Process {
@@ -73,6 +75,22 @@ impl Process {
         let is_wanted = opens_input(open) && self.recall.is_none() && self.threads[&tid].group == self.pid;
         let Some(body) = self.record.live().filter(|_| is_wanted) else { return };
         self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor).await;
+    }
+
+    /// Before the reply to a call that has removed a name. A log lets go of its files only by ending.
+    pub async fn free_removed(&mut self) {
+        self.job.cache.free_removed().await;
+        if self.has_unmapped_pin(|source| source.id.len >= LARGE_BYTES && source.file().is_deleted()) {
+            self.recall_for(Err(anyhow!("it has deleted a file that a replay would map again")));
+        }
+    }
+
+    /// Fails if the call is to be made at home, since the files that its log holds could be in its way.
+    pub fn check_pins(&self, packet: &Packet) -> anyhow::Result<()> {
+        let could_tell = exposure(packet.nr(), packet.args()) == Some(Exposure::ToCache)
+            && self.has_unmapped_pin(|source| !is_installed(&*source.file().place));
+        ensure!(!could_tell, "it could tell that home keeps its unmapped files for a replay");
+        Ok(())
     }
 
     /// A thread is entering a call that the job's filter shows.

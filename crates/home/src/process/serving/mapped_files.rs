@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
-use roam_os::maps::Region;
+use roam_os::maps::{self, Region};
 use roam_protocol::Pid;
 use roam_protocol::image::FileId;
 use roam_protocol::link::Order;
 use roam_protocol::ranges::{self, Ranges};
 use tokio::time::{Instant, timeout_at};
 
+use crate::files::copies::SHORT_OF_ROOM;
 use crate::files::mapped::{Identity, Mapped};
 use crate::process::Process;
 use crate::process::moving::Recall;
@@ -82,9 +83,25 @@ impl Process {
 
     /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping.
     pub fn forget_copies(&mut self, range: &Range<u64>) {
-        if let Some(deputy) = self.role.deputy_mut() {
-            deputy.copies.remove(range);
+        let Some(deputy) = self.role.deputy_mut() else { return };
+        deputy.untold = ranges::subtract(&deputy.untold, std::slice::from_ref(range));
+        // A log goes on holding them, which only its end can prevent.
+        if deputy
+            .copies
+            .remove(range)
+            .iter()
+            .any(|source| self.job.spec.recovery.is_some() && source.file().is_in_the_way())
+        {
+            self.recall.get_or_insert_with(|| Recall { reason: SHORT_OF_ROOM.to_owned(), native_call: None });
         }
+    }
+
+    /// The deputy's `mmap` of the range has failed, perhaps after unmapping it. If the body has anything there, it comes home for the call.
+    pub fn note_holes(&mut self, tid: Pid, range: Range<u64>) -> anyhow::Result<()> {
+        let mapped: Ranges = maps::list(tid.0)?.into_iter().map(|region| region.range).collect();
+        let deputy = self.role.deputy_mut().context("no deputy")?;
+        deputy.untold = ranges::union(&deputy.untold, &ranges::subtract(&[range], &mapped));
+        Ok(())
     }
 
     /// To be called before a reply, which could have new bytes of a file that another client of its server has written.

@@ -62,7 +62,9 @@ impl Process {
         let Some(call) = self.yield_to_ctrl_c(call)? else { return Ok(()) };
         let call = self.consider_shared_read(call);
         let copies_view = match &call.request {
-            Request::Packet(packet) => self.check_copy(tid, packet.nr(), packet.args()),
+            Request::Packet(packet) => {
+                self.check_copy(tid, packet.nr(), packet.args()).and_then(|()| self.check_pins(packet))
+            }
             _ => Ok(()),
         };
         // The thread may have been killed while its call was on the way.
@@ -251,7 +253,9 @@ impl Process {
         self.count(|tally| tally.add_finished(packet.nr()));
         let mut outcome = Outcome::Done { result, outputs };
         match packet.nr() as i64 {
+            libc::SYS_mmap if is_error(result) => self.note_holes(tid, pages(args[0], args[1]))?,
             _ if is_error(result) => {}
+            nr if table::exact::removes_name(nr as u64) => Box::pin(self.free_removed()).await,
             libc::SYS_munmap => self.forget_copies(&pages(args[0], args[1])),
             libc::SYS_shmdt => {
                 let shared = maps::list(tid.0)?.into_iter().filter(|region| region.shared);
@@ -263,7 +267,8 @@ impl Process {
                 let is_segment = packet.nr() == libc::SYS_shmat as u64;
                 let range = if is_segment { region.range.clone() } else { pages(result as u64, args[1]) };
                 self.forget_copies(&range);
-                match self.outcome_of_map(tid, region, range.clone()).await {
+                let descriptor = (!is_segment && args[3] as i32 & libc::MAP_ANONYMOUS == 0).then_some(args[4] as i32);
+                match self.outcome_of_map(tid, region, range.clone(), descriptor).await {
                     Ok(mapped) => outcome = mapped,
                     Err(obstacle) => {
                         let deputy = self.role.deputy_mut().context("no deputy")?;

@@ -12,6 +12,7 @@ use roam_protocol::ranges::Ranges;
 use tokio::time::Instant;
 
 use crate::files;
+use crate::fscache::is_input;
 use crate::memory::sharing;
 use crate::process::Process;
 use crate::process::moving::Recall;
@@ -96,11 +97,13 @@ impl Process {
     }
 
     /// For a shared mapping that has just been made. Asking the kernel takes time for every mapping that the process has.
-    fn with_flags(&mut self, tid: Pid, region: Region) -> anyhow::Result<Region> {
-        let file = self.job.files.behind(&self.threads.at(tid)?.tracee, &region)?;
+    fn with_flags(&mut self, tid: Pid, region: Region, descriptor: Option<i32>) -> anyhow::Result<Region> {
+        let thread = &self.threads.at(tid)?.tracee;
+        let (file, task) = (self.job.files.behind(thread, &region)?, thread.task()?);
         let is_writable = region.protection & libc::PROT_WRITE != 0;
         // If a writer maps a file for reading, only the kernel knows whether a seal keeps it from writing later.
-        if self.program.sharing.plain_device == Some(file.identity.device) && is_writable == file.is_writer {
+        let is_certain = is_writable || descriptor.is_some_and(|descriptor| is_input(&task, descriptor));
+        if self.program.sharing.plain_device == Some(file.identity.device) && is_certain {
             return Ok(Region { flags: if is_writable { "mw" } else { "" }.to_owned(), ..region });
         }
         let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range == region.range);
@@ -110,10 +113,16 @@ impl Process {
         Ok(detailed)
     }
 
-    /// What the body should put where the deputy thread has just mapped `range`, which is part of `region`.
-    pub async fn outcome_of_map(&mut self, tid: Pid, mut region: Region, range: Range<u64>) -> anyhow::Result<Outcome> {
+    /// What the body should put where the deputy thread has just mapped `range`, which is part of `region`, from that descriptor.
+    pub async fn outcome_of_map(
+        &mut self,
+        tid: Pid,
+        mut region: Region,
+        range: Range<u64>,
+        descriptor: Option<i32>,
+    ) -> anyhow::Result<Outcome> {
         if region.shared {
-            region = self.with_flags(tid, region)?;
+            region = self.with_flags(tid, region, descriptor)?;
         }
         let backing = self.backing_of(tid, &region, vec![range.clone()]).await?;
         self.check_part(tid, &region, &range).await?;

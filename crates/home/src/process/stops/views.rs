@@ -288,7 +288,6 @@ impl Process {
         let has_spare = subject.spare.lock().await.is_some();
         let is_own = self.threads.contains_key(&file.tid);
         let sample = match view {
-            View::Io => None,
             // Others are shown the counters of its last report while its host is silent, and until its replay is over.
             _ if !is_own && view.has_counters() => self.look(subject, file.tid, view).await.unwrap_or(None),
             _ => self.look(subject, file.tid, view).await?,

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use roam_abi::cpu::PAGE;
+use roam_abi::table::exact::MAP_HINTS;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
 use roam_os::maps;
@@ -22,9 +23,6 @@ const MMAP: u64 = libc::SYS_mmap as u64;
 pub const FIXED: u64 = libc::MAP_FIXED as u64;
 /// The flags that say where a mapping goes.
 const PLACING: u64 = (libc::MAP_FIXED_NOREPLACE | libc::MAP_32BIT) as u64;
-/// Those that are only advice.
-pub const HINTS: u64 =
-    (libc::MAP_POPULATE | libc::MAP_NONBLOCK | libc::MAP_DENYWRITE | libc::MAP_EXECUTABLE | libc::MAP_STACK) as u64;
 const KEPT: u64 = (libc::MAP_SHARED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE) as u64;
 
 pub struct FileMapping {
@@ -32,6 +30,16 @@ pub struct FileMapping {
     args: [u64; 6],
     /// The address is held by an empty mapping meanwhile.
     is_reserved: bool,
+}
+
+impl FileMapping {
+    /// Whether the deputy's failure leaves it open what the process's own call would have done. Some failures unmap what was to be
+    /// replaced. And a deputy is not told of `mprotect`, so it may count more against `RLIMIT_DATA` than the process has.
+    fn may_fail_otherwise(&self, result: i64) -> bool {
+        let [_, _, protection, flags, ..] = self.args.map(|arg| arg as i32);
+        let is_data = protection & libc::PROT_WRITE != 0 && flags & libc::MAP_SHARED == 0;
+        !self.is_reserved || is_data && result == -i64::from(libc::ENOMEM)
+    }
 }
 
 impl Body {
@@ -54,7 +62,7 @@ impl Body {
         at_home: impl FnOnce([u64; 6]) -> Packet,
     ) -> anyhow::Result<()> {
         let [address, len, _, flags, ..] = args;
-        if flags as u32 as u64 & !(FIXED | PLACING | HINTS | KEPT) != 0 {
+        if flags as u32 as u64 & !(FIXED | PLACING | MAP_HINTS | KEPT) != 0 {
             return self.refuse(tid, nr, "has flags that a copy of the file cannot follow");
         }
         let is_reserved = flags & FIXED == 0 || flags & libc::MAP_FIXED_NOREPLACE as u64 != 0;
@@ -92,6 +100,9 @@ impl Body {
                     false => Err(anyhow::anyhow!("no stand-in")),
                 }
             }
+            Outcome::Done { result, .. } if mapping.may_fail_otherwise(result) => {
+                return self.map_at_home(tid, &mapping, may_ask, "failed in its deputy").await;
+            }
             Outcome::Done { result, .. } => return self.cancel_map(tid, &mapping).await.map(|()| Some(result)),
             Outcome::Born { .. } | Outcome::Detached(_) | Outcome::TooLargeForHome => {
                 anyhow::bail!("home's answer does not fit the call")
@@ -106,9 +117,20 @@ impl Body {
             }
         }
         self.log.note_trouble(mapped.err().unwrap_or_else(|| anyhow::anyhow!("it could not map a file")));
-        self.cancel_map(tid, &mapping).await?;
+        self.map_at_home(tid, &mapping, may_ask, "maps a file that its host could not copy").await
+    }
+
+    async fn map_at_home(
+        &mut self,
+        tid: Pid,
+        mapping: &FileMapping,
+        may_ask: bool,
+        which: &str,
+    ) -> anyhow::Result<Option<i64>> {
+        self.cancel_map(tid, mapping).await?;
         if may_ask {
-            self.refuse(tid, tracee.registers()?.rax, "maps a file that its host could not copy")?;
+            let nr = self.tracee(tid)?.registers()?.rax;
+            self.refuse(tid, nr, which)?;
         }
         Ok(None)
     }

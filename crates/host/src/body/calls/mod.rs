@@ -229,6 +229,7 @@ impl Body {
     /// A call that is the deputy's, unless the runner knows what the deputy would say.
     async fn answer_or_forward(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
         let Notice { nr, args, .. } = notice;
+        self.expire_legs();
         let verdict = match self.log.is_replayed() {
             true => self.answer_again(tid, &notice)?.map_or(Verdict::Forward, Verdict::Answer),
             false => match self.try_cached_file(tid, notice).await? {

@@ -4,6 +4,8 @@ use roam_protocol::replay::{Digest, Value};
 use std::ops::Range;
 
 use roam_abi::cpu::{USER_END, bytes_of, words_of};
+use roam_abi::table::exact::{Buffers, FileCall};
+use roam_image::memory::overlaps;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -58,50 +60,24 @@ pub enum Verdict {
     Forward,
 }
 
-enum Asked {
-    /// Into these buffers, from this offset or else from the position.
-    Read(Buffers, Option<u64>),
-    Seek(i64, i32),
-    Status(u64),
-    Terminal,
+pub fn file_call(notice: &Notice, thread: &Tracee) -> Option<FileCall> {
+    FileCall::of(notice.nr, &notice.args, |path| thread.read(path, 1).is_ok_and(|path| path == [0]))
 }
 
-enum Buffers {
-    One(u64, u64),
-    /// An array of `iovec`.
-    Many(u64, u64),
-}
-
-impl Asked {
-    fn of(nr: u64, [_, second, third, fourth, ..]: [u64; 6], thread: &Tracee) -> Option<Self> {
-        Some(match nr as i64 {
-            libc::SYS_read => Self::Read(Buffers::One(second, third), None),
-            libc::SYS_readv => Self::Read(Buffers::Many(second, third), None),
-            libc::SYS_pread64 => Self::Read(Buffers::One(second, third), Some(fourth)),
-            libc::SYS_lseek => Self::Seek(second as i64, third as i32),
-            libc::SYS_fstat => Self::Status(second),
-            libc::SYS_newfstatat if fourth as i32 == libc::AT_EMPTY_PATH && thread.read(second, 1).ok()? == [0] => {
-                Self::Status(third)
-            }
-            libc::SYS_ioctl if [libc::TCGETS, libc::TCGETS2].contains(&(second as u32).into()) => Self::Terminal,
-            _ => return None,
-        })
-    }
-}
-
-impl Buffers {
-    fn list(&self, thread: &Tracee) -> Option<Vec<(u64, u64)>> {
-        let list = match *self {
-            Self::One(address, len) => vec![(address, len)],
-            Self::Many(_, count) if count > libc::UIO_MAXIOV as u64 => return None,
-            Self::Many(address, count) => {
-                let vectors = thread.read(address, count as usize * 16).ok()?;
-                let mut words = words_of(&vectors);
-                std::iter::from_fn(|| words.next().zip(words.next())).collect()
-            }
-        };
-        list.iter().all(|(address, len)| *len < USER_END && *address < USER_END - len).then_some(list)
-    }
+/// A read is looked at again after its bytes have been copied, so one that would overwrite its own vectors is left to home.
+fn list_buffers(buffers: Buffers, thread: &Tracee) -> Option<Vec<(u64, u64)>> {
+    let (list, vectors) = match buffers {
+        Buffers::One(address, len) => (vec![(address, len)], 0..0),
+        Buffers::Many(address, count) => {
+            let vectors = thread.read(address, count as usize * 16).ok()?;
+            let mut words = words_of(&vectors);
+            (std::iter::from_fn(|| words.next().zip(words.next())).collect(), address..address + vectors.len() as u64)
+        }
+    };
+    let is_plain = |&(address, len): &(u64, u64)| {
+        len < USER_END && address < USER_END - len && !overlaps(&(address..address + len), &vectors)
+    };
+    list.iter().all(is_plain).then_some(list)
 }
 
 impl Body {
@@ -158,12 +134,12 @@ impl Body {
 
     fn use_cached_file(&mut self, tid: Pid, notice: &Notice, progress: &mut Progress) -> Option<Verdict> {
         let (thread, descriptor) = (self.threads.get(&tid)?.tracee().clone(), notice.args[0] as i32);
-        let asked = Asked::of(notice.nr, notice.args, &thread).filter(|_| self.is_own_thread(tid))?;
-        (!self.log.is_on() || !matches!(asked, Asked::Read(Buffers::Many(..), _))).then_some(())?;
-        let is_at_offset = matches!(asked, Asked::Read(_, Some(_)));
+        let asked = file_call(notice, &thread).filter(|_| self.is_own_thread(tid))?;
+        (!self.log.is_on() || !matches!(asked, FileCall::Read(Buffers::Many(..), _))).then_some(())?;
+        let is_at_offset = matches!(asked, FileCall::Read(_, Some(_)));
         let usage = match asked {
-            Asked::Read(Buffers::One(_, LONG_READ_BYTES..), _) => Use::LongRead,
-            Asked::Read(..) => Use::Read,
+            FileCall::Read(Buffers::One(_, LONG_READ_BYTES..), _) => Use::LongRead,
+            FileCall::Read(..) => Use::Read,
             _ => Use::Other,
         };
         // Its lease matters only once they are here.
@@ -197,7 +173,7 @@ impl Body {
         };
         self.note_reliance(&grant.leases);
         let is_loan = file.lease.is_loan();
-        (!is_loan || matches!(asked, Asked::Read(..) | Asked::Seek(_, libc::SEEK_SET | libc::SEEK_CUR)))
+        (!is_loan || matches!(asked, FileCall::Read(..) | FileCall::Seek(_, libc::SEEK_SET | libc::SEEK_CUR)))
             .then_some(())?;
         let Opening { cached, misses, habit, .. } = &mut *shared.borrow_mut();
         // The reads that went home before a loan are taken to have been in order.
@@ -207,8 +183,8 @@ impl Body {
         let position = cached.as_mut()?.position.get_or_insert_with(|| Position::new(file.position));
         let from = position.get();
         let (result, moved_to) = match asked {
-            Asked::Read(ref buffers, offset) => {
-                let (buffers, start) = (buffers.list(&thread)?, offset.unwrap_or(from));
+            FileCall::Read(buffers, offset) => {
+                let (buffers, start) = (list_buffers(buffers, &thread)?, offset.unwrap_or(from));
                 buffers.iter().all(|(address, len)| !self.touches_covered(*address..address + len)).then_some(())?;
                 let len = buffers.iter().map(|(_, len)| len).sum::<u64>().min(file.len.saturating_sub(start));
                 let len = len.min(LONGEST_READ_BYTES);
@@ -225,25 +201,25 @@ impl Body {
                 self.meter(|meter| meter.count_cached_read(len));
                 (len as i64, offset.is_none().then_some(start + len))
             }
-            Asked::Seek(offset, whence) => {
+            FileCall::Seek(offset, whence) => {
                 let to = [0, from, file.len].get(whence as usize)?.checked_add_signed(offset)?;
                 (to <= file.len.max(ALWAYS_SEEKABLE)).then_some((to as i64, Some(to)))?
             }
-            Asked::Status(address) => thread.write_words(address, &file.status).ok().map(|()| (0, None))?,
-            Asked::Terminal => (-i64::from(libc::ENOTTY), None),
+            FileCall::Status(address) => thread.write_words(address, &file.status).ok().map(|()| (0, None))?,
+            FileCall::Terminal => (-i64::from(libc::ENOTTY), None),
         };
         moved_to.is_none_or(|to| position.set(from, to)).then_some(())?;
         let cache = &self.session.cache;
         self.log.add_answer(tid, notice, || match asked {
-            Asked::Read(_, offset) if result > 0 => {
+            FileCall::Read(_, offset) if result > 0 => {
                 let (offset, len) = (offset.unwrap_or(from), result as u64);
                 let digest = Digest::of_bytes(cache.borrow().blocks.read(file.lease, offset..offset + len).as_deref());
                 Value::Read { file: file.lease, offset, len, digest }
             }
-            Asked::Status(_) => Value::Filled { result, bytes: bytes_of(&file.status).into() },
+            FileCall::Status(_) => Value::Filled { result, bytes: bytes_of(&file.status).into() },
             _ => Value::Filled { result, bytes: Default::default() },
         });
-        if !is_loan {
+        if !is_loan && !grant.leases.iter().any(|lease| lease.is_rehearsed()) {
             self.publish_use(tid, notice, &asked, file, position);
         }
         Some(Verdict::Answer(result))
@@ -254,7 +230,7 @@ impl Body {
         &mut self,
         tid: Pid,
         notice: &Notice,
-        asked: &Asked,
+        asked: &FileCall,
         file: &CachedFile,
         position: &mut Position,
     ) -> Option<()> {
@@ -265,18 +241,18 @@ impl Body {
         let answer =
             |kind, result, output, data| Answer { kind, result, output, data, generation: Some(cache.generation()) };
         let answer = match asked {
-            Asked::Read(Buffers::Many(..), _) => return None,
-            Asked::Read(_, None) => answer(Kind::Read, 0, (0, 0), &place),
-            Asked::Read(_, Some(_)) => answer(Kind::ReadAt, 0, (0, 0), &place),
-            Asked::Seek(..) => answer(Kind::Seek, 0, (0, 0), &place),
-            Asked::Status(_) if notice.nr == libc::SYS_fstat as u64 => {
+            FileCall::Read(Buffers::Many(..), _) => return None,
+            FileCall::Read(_, None) => answer(Kind::Read, 0, (0, 0), &place),
+            FileCall::Read(_, Some(_)) => answer(Kind::ReadAt, 0, (0, 0), &place),
+            FileCall::Seek(..) => answer(Kind::Seek, 0, (0, 0), &place),
+            FileCall::Status(_) if notice.nr == libc::SYS_fstat as u64 => {
                 answer(Kind::Fixed, 0, (1, status.len()), &status)
             }
-            Asked::Status(_) => {
+            FileCall::Status(_) => {
                 (call.path, call.args[3]) = (Some((1, vec![0])), Some(notice.args[3]));
                 answer(Kind::Fixed, 0, (2, status.len()), &status)
             }
-            Asked::Terminal => {
+            FileCall::Terminal => {
                 call.args[1] = Some(notice.args[1]);
                 answer(Kind::Fixed, -i64::from(libc::ENOTTY), (0, 0), &[])
             }

@@ -60,6 +60,14 @@ impl Body {
         known.leases.into_iter().for_each(|lease| self.session.cache.borrow_mut().give_up(lease));
     }
 
+    /// Before any answer from a cache. A file that was opened in a leg is no fresher than the leg's other answers.
+    pub fn expire_legs(&mut self) {
+        let known = &mut self.rehearsing.known;
+        if known.until.take_if(|until| *until <= Instant::now()).is_some() {
+            known.leases.drain(..).for_each(|lease| self.session.cache.borrow_mut().give_up(lease));
+        }
+    }
+
     /// The process is about to be answered from what is known under these.
     pub fn note_reliance(&mut self, leases: &[CacheLease]) {
         for lease in leases.iter().filter(|lease| !lease.is_rehearsed()) {

@@ -6,7 +6,7 @@ use roam_image::window::Window;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheLease, CacheRequest, FromCache};
-use roam_protocol::leased_view::{Query, Subject};
+use roam_protocol::leased_view::{Query, Subject, Topic};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
 use roam_protocol::replay::{Digest, Value};
@@ -65,7 +65,7 @@ impl Body {
         if self.log.is_replayed() {
             return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt)).map(|()| None);
         }
-        let topic = subject.topic(packet.as_path());
+        let topic = Topic::of(subject, packet.as_path());
         let (scope, leases) = match topic.clone().map(|topic| self.look_in_view(tid, notice, topic)) {
             Some(Lookup::Stalled) => return Ok(None),
             Some(Lookup::Known(viewed)) => match &viewed.known {
@@ -145,7 +145,9 @@ impl Body {
         answer: &Answer,
         is_leased: bool,
     ) -> Option<()> {
-        (notice.nr != libc::SYS_getcwd as u64).then_some(())?;
+        // The stub cannot tell when a leg's term is over.
+        (notice.nr != libc::SYS_getcwd as u64 && !answer.leases.iter().any(|lease| lease.is_rehearsed()))
+            .then_some(())?;
         let (table, cache, mut output) = (self.in_process.table_for(notice)?, self.session.cache.borrow(), None);
         let mut call = Call { tid, nr: notice.nr, args: [None; 6], path: None };
         for (index, arg) in table::shape(notice.nr, &notice.args)?.iter().enumerate() {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use roam_abi::cpu::{PAGE, USER_END};
+use roam_abi::table::exact::{MAP_HINTS, is_plain_map};
 use roam_image::memory::pages;
 use roam_image::script::{Script, is_error};
 use roam_os::seccomp::Notice;
@@ -10,33 +11,17 @@ use roam_protocol::Pid;
 use roam_protocol::deferred::Deferred;
 
 use crate::body::Body;
-use crate::body::calls::mappings::{FIXED, HINTS};
+use crate::body::calls::mappings::FIXED;
 use crate::body::calls::view::Lookup;
 
-const PRIVATE: u64 = libc::MAP_PRIVATE as u64;
 const SHARED: u64 = libc::MAP_SHARED as u64;
-const WRITE: u64 = libc::PROT_WRITE as u64;
-const PROTECTIONS: u64 = (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC) as u64;
-/// Home's kernel might refuse to promise more memory than this at once.
-const MOST_WRITABLE_BYTES: u64 = 256 << 20;
-/// Every file system can be mapped as far as this.
-const FURTHEST_BYTES: u64 = 1 << 31;
-
-fn is_plain([_, len, protection, flags, _, offset]: [u64; 6]) -> bool {
-    let is_allowed = match flags & !(FIXED | HINTS) {
-        PRIVATE => protection & WRITE == 0 || len <= MOST_WRITABLE_BYTES,
-        SHARED => protection & WRITE == 0,
-        _ => false,
-    };
-    is_allowed && protection & !PROTECTIONS == 0 && offset.saturating_add(len) <= FURTHEST_BYTES
-}
 
 impl Body {
     /// Gives the call's result. Whatever fails here is left to the ordinary way.
     pub async fn defer_map(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Lookup<i64>> {
         let [address, len, protection, flags, descriptor, offset] = notice.args;
-        let (descriptor, flags) = (descriptor as i32, flags & !HINTS);
-        let is_plain = is_plain(notice.args) && !self.is_roams(address, len) && self.may_defer();
+        let (descriptor, flags) = (descriptor as i32, flags & !MAP_HINTS);
+        let is_plain = is_plain_map(&notice.args) && !self.is_roams(address, len) && self.may_defer();
         let may_replace = flags & FIXED == 0 || self.is_all_private(pages(address, len));
         let opened = self.deferring.opened.get(&descriptor).filter(|_| is_plain && may_replace);
         let requested = opened.map(|opened| opened.file.grant.clone()).unwrap_or_default();

@@ -136,18 +136,20 @@ impl Body {
 
     pub fn send_deferred(&mut self) {
         let Deferring { queue, due, mapped_leases, unconfirmed, opened, unseen, .. } = &mut self.deferring;
-        let Some(_hold) = due.take() else { return };
+        let Some(hold) = due.take() else { return };
         for (&descriptor, opened) in opened {
             opened
                 .take_new_position()
                 .into_iter()
-                .for_each(|position| queue.push(Deferred::Seek { descriptor, position }));
+                .for_each(|position| queue.push(Deferred::List { descriptor, position }));
         }
         if !queue.is_empty() {
             unconfirmed.push_back(std::mem::take(mapped_leases));
             unseen.iter_mut().for_each(|it| _ = it.queues_left.get_or_insert(unconfirmed.len()));
             self.session.tell_cache(self.handle.epoch, FromCache::Deferred(queue.take()));
         }
+        drop(hold);
+        self.session.tell_passed();
     }
 
     /// Until then a descriptor's number may stand for another file at home.

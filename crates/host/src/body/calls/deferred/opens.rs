@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use libc::*;
+use roam_abi::table::exact::{DescriptorCall, FileCall, LARGE_FILE, PlainOpen};
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -11,14 +12,9 @@ use roam_protocol::fscache::LONGEST_PATH;
 
 use crate::body::Body;
 use crate::body::calls::descriptors::Cached;
-use crate::body::calls::reads::Verdict;
+use crate::body::calls::reads::{Verdict, file_call};
 use crate::body::calls::view::Lookup;
 use crate::fscache::ViewFile;
-
-/// The C library calls this 0, since the kernel adds it by itself. Other libraries pass it.
-const LARGE_FILE: i32 = 0o100000;
-/// Not `O_NOFOLLOW`, which `F_GETFL` shows, and with which the keeper could not reopen the file.
-const PLAIN_FLAGS: i32 = O_CLOEXEC | O_NONBLOCK | O_DIRECTORY | O_NOCTTY | LARGE_FILE;
 
 pub struct Opened {
     pub file: Rc<ViewFile>,
@@ -62,31 +58,22 @@ fn first_record(listing: &[u8]) -> Option<(u64, usize)> {
 impl Body {
     /// For a call of the deputy's that would otherwise go home.
     pub fn try_deferring(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Verdict> {
-        let ([first, second, third, ..], nr) = (notice.args, notice.nr as i64);
-        let is_candidate = [SYS_open, SYS_openat, SYS_rt_sigaction].contains(&nr);
-        if !(is_candidate || self.deferring.opened.contains_key(&(first as i32))) || !self.may_defer() {
+        let (open, is_action) = (PlainOpen::of(notice.nr, &notice.args), notice.nr == SYS_rt_sigaction as u64);
+        let is_opened = self.deferring.opened.contains_key(&(notice.args[0] as i32));
+        if !(open.is_some() || is_action || is_opened) || !self.may_defer() {
             return Ok(Verdict::Forward);
         }
-        let result = match nr {
-            libc::SYS_open => return self.defer_open(tid, notice, AT_FDCWD, first, second as i32),
-            libc::SYS_openat => return self.defer_open(tid, notice, first as i32, second, third as i32),
-            libc::SYS_rt_sigaction => return self.tell_action(tid, notice),
-            _ => self.use_opened(tid, nr, notice.args)?,
-        };
-        Ok(result.map_or(Verdict::Forward, Verdict::Answer))
+        match open {
+            Some(open) => self.defer_open(tid, notice, open),
+            None if is_action => self.tell_action(tid, notice),
+            None => Ok(self.use_opened(tid, notice)?.map_or(Verdict::Forward, Verdict::Answer)),
+        }
     }
 
-    fn defer_open(
-        &mut self,
-        tid: Pid,
-        notice: &Notice,
-        folder: i32,
-        address: u64,
-        flags: i32,
-    ) -> anyhow::Result<Verdict> {
+    fn defer_open(&mut self, tid: Pid, notice: &Notice, open: PlainOpen) -> anyhow::Result<Verdict> {
+        let PlainOpen { folder, path: address, flags } = open;
         // With patches, a process looks at other files without the runner's knowledge.
-        let is_plain = flags & !PLAIN_FLAGS == 0 && !self.session.patches_libc;
-        let Some(descriptor) = self.deferring.numbers.lowest_free().filter(|_| is_plain) else {
+        let Some(descriptor) = self.deferring.numbers.lowest_free().filter(|_| !self.session.patches_libc) else {
             return Ok(Verdict::Forward);
         };
         let mut bytes = [0; LONGEST_PATH + 1];
@@ -123,22 +110,17 @@ impl Body {
         Ok(Verdict::Answer(descriptor.into()))
     }
 
-    fn use_opened(
-        &mut self,
-        tid: Pid,
-        nr: i64,
-        [first, second, third, fourth, ..]: [u64; 6],
-    ) -> anyhow::Result<Option<i64>> {
-        let (thread, descriptor) = (self.tracee(tid)?, first as i32);
-        if nr == SYS_close {
+    fn use_opened(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Option<i64>> {
+        let (thread, descriptor) = (self.tracee(tid)?, notice.args[0] as i32);
+        let call = DescriptorCall::of(notice.nr, &notice.args);
+        if matches!(call, Some(DescriptorCall::Close)) {
             self.count_close();
         }
         let is_unsent = self.deferring.unsent_open() == Some(descriptor);
         let Some(opened) = self.deferring.opened.get_mut(&descriptor) else { return Ok(None) };
         let is_leased = opened.file.grant.get().is_some_and(|grant| self.session.may_rely_on(&grant.leases));
-        let is_empty_path = || fourth as i32 == AT_EMPTY_PATH && thread.read(second, 1).is_ok_and(|path| path == [0]);
-        Ok(match (nr, second as i32) {
-            (libc::SYS_close, _) if is_unsent => {
+        Ok(match call {
+            Some(DescriptorCall::Close) if is_unsent => {
                 self.end_unseen();
                 self.deferring.opened.remove(&descriptor);
                 self.deferring.numbers.close(descriptor);
@@ -146,23 +128,23 @@ impl Body {
                 self.defer(Deferred::Close { descriptor })?;
                 Some(0)
             }
-            (libc::SYS_fcntl, F_GETFD) => Some((opened.flags & O_CLOEXEC != 0).into()),
-            (libc::SYS_fcntl, F_GETFL) => Some((opened.flags & !(O_CLOEXEC | O_NOCTTY) | LARGE_FILE).into()),
-            (libc::SYS_fcntl, F_SETFD) if is_unsent => {
-                let is_set = third as i32 & FD_CLOEXEC != 0;
+            Some(DescriptorCall::GetCloseOnExec) => Some((opened.flags & O_CLOEXEC != 0).into()),
+            Some(DescriptorCall::GetFlags) => Some((opened.flags & !(O_CLOEXEC | O_NOCTTY) | LARGE_FILE).into()),
+            Some(DescriptorCall::SetCloseOnExec(is_set)) if is_unsent => {
                 opened.flags = opened.flags & !O_CLOEXEC | if is_set { O_CLOEXEC } else { 0 };
                 self.defer(Deferred::CloseOnExec { descriptor, is_set })?;
                 Some(0)
             }
             _ if !is_leased => None,
-            (libc::SYS_fstat, _) => opened.tell_status(&thread, second),
-            (libc::SYS_newfstatat, _) if is_empty_path() => opened.tell_status(&thread, third),
-            (libc::SYS_getdents64, _) if third as i32 > 0 => {
-                let result = opened.list(&thread, second, third as u32 as usize);
+            Some(DescriptorCall::List { address, room }) => {
+                let result = opened.list(&thread, address, room);
                 self.begin_queue()?;
                 result
             }
-            _ => None,
+            _ => match file_call(notice, &thread) {
+                Some(FileCall::Status(address)) => opened.tell_status(&thread, address),
+                _ => None,
+            },
         })
     }
 }

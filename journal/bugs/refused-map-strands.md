@@ -1,0 +1,13 @@
+# A failed `MAP_FIXED` stranded a guest
+
+**Found by** a model checking its record of calls.
+
+**How it showed.** The body kept pages that Linux had unmapped in the deputy. Every return failed, and the process ended by SIGPWR.
+
+**Cause.** The runner took a failure to mean that nothing had changed.
+
+**Fix.** A failed `mmap` that was to replace something is made again at home, so Linux decides what is left, over anonymous memory too. The keeper notes the deputy's holes, which the return then leaves alone.
+
+**Cost.** A trip home for such a failure.
+
+**Test.** `tests/cases/refused-map-strands`.
