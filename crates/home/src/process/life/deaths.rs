@@ -89,11 +89,13 @@ impl Process {
         point("killing", self.pid).await;
         self.threads.values().for_each(|thread| thread.tracee.set_shielded(false));
         let (mut last_runs, mut is_user_told) = (HashMap::new(), false);
+        // A vfork child outlives its parent, unless their body is gone.
+        let is_lost = self.record.is_lost();
         // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
         loop {
             let _ = self.halt_briefly().await;
             let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
-            groups.retain(|group| victim == self.pid || victim == *group);
+            groups.retain(|group| is_lost || victim == *group);
             groups.sort();
             groups.dedup();
             if groups.is_empty() {

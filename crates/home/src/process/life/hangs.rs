@@ -71,7 +71,7 @@ fn stuck_with_signal(thread: &Tracee) -> Option<(Pid, Pid, i32)> {
 
 impl Process {
     pub fn on_stuck(&mut self, victim: Pid, signal: i32) {
-        // The end of a process would be that of its vfork child too, for which it may well be waiting.
+        // Dealing the signal halts a vfork child too, for which its parent may well be waiting.
         if victim != self.pid || !self.threads.has_vfork_child(self.pid) {
             self.fatal_signal.get_or_insert(FatalSignal(victim, signal));
         }

@@ -9,8 +9,12 @@ use roam_protocol::Pid;
 use roam_protocol::link::Request;
 use roam_protocol::marshal::Packet;
 
-use super::Then;
+use super::{Outstanding, Then};
 use crate::body::{Body, Thread};
+
+fn is_birth(call: &Outstanding) -> bool {
+    matches!(call.then, Then::Clone(_))
+}
 
 impl Body {
     /// An exec keeps the flags of the thread's signal stack, so the deputy thread is given them first.
@@ -54,6 +58,9 @@ impl Body {
 
     pub(super) async fn send_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
+            if self.threads.values().any(|thread| thread.group != self.pid || thread.call().is_some_and(is_birth)) {
+                return self.refuse(tid, nr, "would take the memory of a child that another thread is starting");
+            }
             self.park_all().await?;
             self.execing = Some(tid);
         }
