@@ -32,7 +32,7 @@ const KEEP: Duration = Duration::from_secs(10);
 const KEPT_FOR_EACH_PEER: usize = 2;
 /// One thread can compress about twice what a gigabit link carries, and memory often shrinks to a quarter.
 const THREADS: usize = 3;
-const MOST_PROVED: usize = 4096;
+const MOST_PEERS: usize = 4096;
 
 /// The other end of a transfer that a peer asks for.
 pub trait MemoryAccess: Send + Sync + 'static {
@@ -55,9 +55,35 @@ struct Shared {
     /// Only a runner has this: the addresses at which a member has answered it.
     proved: OnceLock<Mutex<HashSet<SocketAddr>>>,
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
+    /// The feeders whose last call got no answer, and whether each is being called again.
+    silent: Mutex<HashMap<SocketAddr, bool>>,
 }
 
 impl Shared {
+    /// Home can stand in for a feeder, so no process waits twice for one that does not answer. That is tried again in the background.
+    async fn dial_feeder(self: &Arc<Self>, peer: &Peer) -> io::Result<Stream> {
+        let call = async |shared: Arc<Self>, peer: Peer| {
+            let dialled = tokio::time::timeout(relay::SILENCE, shared.dial(&peer)).await;
+            let dialled = dialled.unwrap_or_else(|late| Err(late.into()));
+            let mut silent = shared.silent.lock().expect("never poisoned");
+            silent.remove(&peer.address);
+            if dialled.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) && silent.len() < MOST_PEERS
+            {
+                silent.insert(peer.address, false);
+            }
+            dialled
+        };
+        let call = call(self.clone(), peer.clone());
+        let was_called =
+            self.silent.lock().expect("never poisoned").get_mut(&peer.address).map(|it| std::mem::replace(it, true));
+        match was_called {
+            None => return call.await,
+            Some(false) => drop(tokio::spawn(call)),
+            Some(true) => {}
+        }
+        Err(io::ErrorKind::HostUnreachable.into())
+    }
+
     async fn dial(&self, peer: &Peer) -> io::Result<Stream> {
         if self.shuns_loopback.load(Ordering::Relaxed) && is_loopback(peer.address.ip()) {
             return Err(io::Error::new(
@@ -68,7 +94,7 @@ impl Shared {
         let proved = || Some(self.proved.get()?.lock().expect("never poisoned"));
         if proved().is_some_and(|proved| !proved.contains(&peer.address)) {
             proof::prove(&self.identity, peer.address).await?;
-            proved().filter(|proved| proved.len() < MOST_PROVED).map(|mut proved| proved.insert(peer.address));
+            proved().filter(|proved| proved.len() < MOST_PEERS).map(|mut proved| proved.insert(peer.address));
         }
         link::dial(&self.identity, peer, Door::Runner(self.key)).await
     }
@@ -82,8 +108,19 @@ fn is_loopback(address: IpAddr) -> bool {
 
 impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        let (threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept) = Default::default();
-        Self(Arc::new(Shared { identity, key, threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept }))
+        let (threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept, silent) = Default::default();
+        Self(Arc::new(Shared {
+            identity,
+            key,
+            threads,
+            chunk_thread,
+            transfers,
+            gentle,
+            shuns_loopback,
+            proved,
+            kept,
+            silent,
+        }))
     }
 
     /// While this is set, sending takes under 2% of the cores, since the node's owner needs all of them.
@@ -133,7 +170,7 @@ impl PageTransport {
     pub async fn draw(&self, peer: Peer, blob: Arc<Blob>) -> io::Result<()> {
         let (shared, mut task) = (self.0.clone(), JoinSet::new());
         let draw = async move {
-            let mut stream = tokio::time::timeout(relay::SILENCE, shared.dial(&peer)).await??;
+            let mut stream = shared.dial_feeder(&peer).await?;
             frame::write(&mut stream, &Purpose::Relay(blob.id, blob.filled())).await?;
             relay::draw(stream, &blob).await
         };

@@ -62,7 +62,7 @@ impl PageTransport {
             let mut stream = match kept {
                 Some(feeder) => feeder.stream,
                 None => {
-                    let mut stream = timeout(relay::SILENCE, shared.dial(&peer)).await??;
+                    let mut stream = shared.dial_feeder(&peer).await?;
                     frame::write(&mut stream, &Purpose::Chunks).await?;
                     link::widen(&mut stream).map(|()| stream)?
                 }
