@@ -13,12 +13,10 @@ use roam_os::maps::{self, Region};
 use roam_os::tracee::Tracee;
 use roam_protocol::ranges::{self, Ranges};
 
-use crate::memory::{pages, span};
+use crate::memory::{INCIDENTAL, pages, span};
 
 /// So much is in memory twice at a time.
 const STEP_BYTES: u64 = 2 << 20;
-/// The `VmFlags` that a move can change, or that keep no mappings apart.
-const INCIDENTAL: [&str; 4] = ["ac", "nr", "sd", "gu"];
 const GUARDED: &str = "uw";
 const OF_USERFAULTFD: [&str; 3] = [GUARDED, "um", "ui"];
 

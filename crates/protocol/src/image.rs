@@ -134,6 +134,9 @@ pub enum Trait {
     HugePages,
     NoHugePages,
     Locked,
+    Random,
+    Sequential,
+    Mergeable,
 }
 
 /// The kernel's own pages in a process. They stay as they are in the deputy, and a body gets stand-ins.
