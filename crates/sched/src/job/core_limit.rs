@@ -15,14 +15,14 @@ pub(super) struct CoreLimit {
 
 impl CoreLimit {
     /// First holds the processes that are too many: those that have woken, come off probation or been started to break a stall.
-    /// The one that was held longest ago goes first, so all get their turn if they wait for each other.
+    /// The one that was held longest ago goes first, so all get their turn if they wait for each other. Parents of many go last.
     pub fn enforce(now: Duration, table: &mut Table, most: u32, orders: &mut Vec<Order>) -> Self {
         let Table { processes, kinds, .. } = table;
         let mut counted: Vec<_> =
             processes.values_mut().filter(|process| process.is_busy() || process.is_moving()).collect();
         let (mut used, most) = (counted.iter().map(|process| process.threads(kinds)).sum::<f32>(), most as f32);
-        counted.retain(|process| process.is_running() && now >= process.awake_until && !process.has_many_children());
-        counted.sort_by_key(|process| process.since);
+        counted.retain(|process| process.is_running() && now >= process.awake_until);
+        counted.sort_by_key(|process| (process.has_many_children(), process.since));
         for process in counted {
             // One that is wider than the limit runs alone.
             if used > most && used > process.threads(kinds) {
