@@ -8,13 +8,15 @@ mod code;
 mod program;
 mod types;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use self::types::{ALIAS, KernelTypes};
 use crate::bpf::{self, Request};
 use crate::credentials::Privilege;
+use crate::locked::Locked;
 
 /// The ID of a thread, a signal, and the kind of count that this is the key of.
 type Key = [u64; 3];
@@ -24,13 +26,17 @@ enum Kind {
     /// Under the first thread and signal 0.
     Fatal,
     Named,
-    /// The only one that the tracer counts.
-    Taken,
 }
 
 /// The kernel drops the keys that were used longest ago.
 const MOST_KEYS: u32 = 4096;
+/// Above these bits a count has a random origin, which tells it from an earlier one whose key was dropped.
+const COUNT_BITS: i32 = 32;
 
+/// By thread and signal, how far the tracer has followed the kernel's count.
+type Taken = BTreeMap<(i32, i32), u64>;
+
+static TAKEN: LazyLock<Locked<Taken>> = LazyLock::new(Locked::default);
 static WATCH: OnceLock<Option<Watch>> = OnceLock::new();
 
 struct Watch {
@@ -52,30 +58,38 @@ pub fn may_be_doomed(pid: i32) -> bool {
 
 /// Whether a `kill` or a `sigqueue` has named this thread, which is not the first, for such a signal that is not yet accounted for.
 pub fn is_owed(tid: i32, signal: i32) -> bool {
-    let named = count(tid, signal, Kind::Named);
-    named > 0 && named > count(tid, signal, Kind::Taken)
+    accounted(&TAKEN.borrow(), tid, signal).is_some_and(|(taken, named)| taken < named)
 }
 
 pub fn note_taken(tid: i32, signal: i32) {
-    const MAP_UPDATE_ELEM: u32 = 2;
-    use_table(MAP_UPDATE_ELEM, [tid as u64, signal as u64, Kind::Taken as u64], count(tid, signal, Kind::Taken) + 1);
+    let mut all = TAKEN.borrow_mut();
+    if all.len() >= 2 * MOST_KEYS as usize {
+        all.retain(|(tid, signal), _| count(*tid, *signal, Kind::Named) > 0);
+    }
+    if let Some((taken, _)) = accounted(&all, tid, signal) {
+        all.insert((tid, signal), taken + 1);
+    }
+}
+
+/// The counts of the signals that were taken and named, since the kernel last made the key.
+fn accounted(all: &Taken, tid: i32, signal: i32) -> Option<(u64, u64)> {
+    let named = Some(count(tid, signal, Kind::Named)).filter(|named| *named > 0)?;
+    let origin = |count: u64| count >> COUNT_BITS << COUNT_BITS;
+    let taken = all.get(&(tid, signal)).copied().filter(|taken| origin(*taken) == origin(named));
+    Some((taken.unwrap_or(origin(named)), named))
 }
 
 fn count(tid: i32, signal: i32, kind: Kind) -> u64 {
     const MAP_LOOKUP_ELEM: u32 = 1;
-    use_table(MAP_LOOKUP_ELEM, [tid as u64, signal as u64, kind as u64], 0)
-}
-
-/// Returns the value as the command has left it.
-fn use_table(command: u32, key: Key, value: u64) -> u64 {
-    let Some(Some(watch)) = WATCH.get() else { return value };
-    let (value, mut request) = (std::cell::Cell::new(value), Request::new());
+    let Some(Some(watch)) = WATCH.get() else { return 0 };
+    let key: Key = [tid as u64, signal as u64, kind as u64];
+    let (value, mut request) = (std::cell::Cell::new(0u64), Request::new());
     request.number(0, watch.table.as_raw_fd() as u32); // map_fd
     request.address(8, &key); // key
     request.address(16, &value); // value
     // Older kernels want the privilege for every command.
-    if request.make(command).is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
-        let _ = Privilege::LoadBpf.exercise(|| request.make(command));
+    if request.make(MAP_LOOKUP_ELEM).is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+        let _ = Privilege::LoadBpf.exercise(|| request.make(MAP_LOOKUP_ELEM));
     }
     value.get()
 }

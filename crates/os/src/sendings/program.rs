@@ -11,7 +11,7 @@ use super::code::Operation::{Add, Multiply, Set, ShiftLeft, ShiftRight};
 use super::code::Test::{HasAnyOf, Is, IsNot};
 use super::code::Value::{self, Number, Register};
 use super::types::{FUNCTION, KernelTypes};
-use super::{Key, Kind};
+use super::{COUNT_BITS, Key, Kind};
 use crate::bpf::{GET_CURRENT_PID_TGID, Instruction, RESULT};
 
 const SIGNAL: u8 = 6;
@@ -25,6 +25,7 @@ const COUNT: i16 = KEY - 8;
 
 const MAP_LOOKUP_ELEM: i32 = 1;
 const MAP_UPDATE_ELEM: i32 = 2;
+const GET_PRANDOM_U32: i32 = 7;
 
 const STOPPING: [i32; 4] = [SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
 /// Natively too these end no process inside the sender's call, but for SIGKILL, which ends a traced one as well.
@@ -93,6 +94,10 @@ fn count(code: &mut Code, table: i32, signal: Value, kind: Kind) {
     let is_new = code.jump_if(RESULT, Is, Number(0));
     code.read_word(RESULT, RESULT, 0);
     code.land([is_new]);
+    let has_origin = code.jump_if(RESULT, IsNot, Number(0));
+    code.call(GET_PRANDOM_U32);
+    code.compute(RESULT, ShiftLeft, Number(COUNT_BITS));
+    code.land([has_origin]);
     code.compute(RESULT, Add, Number(1));
     code.store_local(COUNT, RESULT);
     call_with_key(code, MAP_UPDATE_ELEM);
