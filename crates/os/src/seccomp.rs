@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use roam_abi::filter::Instruction;
 use rustix::event::{PollFd, PollFlags, Timespec};
+use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 const RECEIVE: u64 = 0xc050_2100;
@@ -78,7 +79,7 @@ impl Listener {
 
     /// Returns when there may be a call, which there need not be again until `receive` has found none.
     pub async fn stirred(&self) -> io::Result<()> {
-        self.descriptor.readable().await.map(|mut ready| ready.clear_ready())
+        self.descriptor.ready(Interest::READABLE | Interest::ERROR).await.map(|mut ready| ready.clear_ready())
     }
 
     pub fn receive(&self) -> io::Result<Option<Notice>> {
@@ -88,6 +89,9 @@ impl Listener {
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut poll, Some(&Timespec::default())))?;
             if poll[0].revents().contains(PollFlags::HUP) {
                 return Err(io::ErrorKind::BrokenPipe.into());
+            } else if poll[0].revents().contains(PollFlags::ERR) {
+                // A signal has cut the wait for the listener's lock, which says nothing of calls.
+                continue;
             } else if !poll[0].revents().contains(PollFlags::IN) {
                 return Ok(None);
             }
@@ -127,8 +131,9 @@ impl Listener {
 
     fn send(&self, mut response: [u64; 3]) {
         self.released.update(|count| count + 1);
-        // It fails only when the caller has died, which is reported in its own way.
         // SAFETY: `response` is a whole `seccomp_notif_resp`.
-        unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SEND, &mut response) };
+        let mut send = || crate::check(unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SEND, &mut response) }.into());
+        // Any other failure means that the caller has died, which is reported in its own way.
+        while send().is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
     }
 }
