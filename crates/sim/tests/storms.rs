@@ -64,3 +64,11 @@ fn guests_that_outgrow_their_host_together_go_to_its_disk_and_still_end() {
     world.start(0, "ada", workload);
     assert!(world.finish(600.0).is_some() && world.counts.paged > 0, "{:?}", world.counts);
 }
+
+// Expected to fail.
+// Known issue (promise, plain use): A move to a host with a slow link is not called off, so work can wait for over 30 s beside an idle node.
+#[test]
+#[should_panic(expected = "idle")]
+fn work_never_waits_behind_a_slow_move() {
+    (9..=60).for_each(|seed| drop(storm(seed)));
+}
