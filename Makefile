@@ -15,11 +15,11 @@ BENCH ?=
 # For `make check-promises`, `check-large`, `check-recovery` and `check-outside`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
 SEEDS ?= 1 2 3 4
 JOBS ?= 1
-# For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them. Also for `make check-random`.
+# For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them. Also for `make check-random` and `check-crossing`.
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-planted-bugs check-saturation check-stress check-random check-physics fuzz bench plots demo lint packages tools
+.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-planted-bugs check-saturation check-stress check-random check-crossing check-physics fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -94,6 +94,10 @@ check-stress: packages tools build
 check-random: packages tools build
 	RANDOM_SECONDS=$(SECONDS) cargo nextest run --release --locked --package roam-tests --test-threads 10 \
 		--ignore-default-filter --success-output final random_calls::new_seeds::$(ONLY)
+
+# Crosses calls with moves, signals and faults for SECONDS, with new seeds.
+check-crossing: packages build
+	tests/crossing/run --seconds $(SECONDS) --labs $$((2 * $$(nproc)))
 
 # Julia, PyTorch, JAX, ROOT and Apptainer from conda-forge, or ONLY some. It wants micromamba, 3 GB in /opt, and about ten minutes.
 check-physics: build

@@ -70,5 +70,5 @@ fn guests_that_outgrow_their_host_together_go_to_its_disk_and_still_end() {
 #[test]
 #[should_panic(expected = "idle")]
 fn work_never_waits_behind_a_slow_move() {
-    (9..=60).for_each(|seed| drop(storm(seed)));
+    (9..=60).for_each(|seed| _ = storm(seed));
 }
