@@ -1,0 +1,15 @@
+# A timed wait overtakes an alarm in a short cut
+
+Found by a model testing the core.
+
+## How it showed
+A cut may cost time, but never a right answer. During a cut of 3 s, a guest's timed wait for a semaphore runs out although its
+own alarm was due a second earlier. It gets ETIMEDOUT where natively it always gets EINTR, and its handler runs only afterwards.
+
+It failed 3 runs of 3. It is right without the cut, which the case checks. With no fault, and 0.5 ms between the two, 3 of 50 waits returned before the handler had run.
+
+## Cause
+By reading: a timed wait on a private futex is ended by the host alone (`host/src/body/calls/futex.rs`), and the alarm is home's. Short sleeps go home after a timer has been set, but these waits know nothing of timers.
+
+## State
+Open. `tests/cases/alarm-in-cut` shows it, and is expected to fail.

@@ -1,0 +1,16 @@
+# A cut between two hosts keeps a drained guest frozen
+
+Found by a model testing the core.
+
+## How it showed
+A guest of a draining host never leaves if that host is cut off from the idle host that is chosen for it, although home reaches
+both. The same move is tried again and again, and never by way of home. Each try freezes the guest for 8 s, so it hardly
+computes, beside two idle nodes.
+
+It failed 3 runs of 3. Without the cut (`CONTROL=1`) the guest leaves at once. By hand it had not left after 100 s and ten tries, in which its host used 2 to 13% of a core and the idle host 1%.
+
+## Cause
+By reading: `failed_on` (`sched/src/job/mod.rs`) only puts the destination last among the vacancies, so the only one is chosen again. A small process is frozen before the two hosts have a connection, and the dial takes 8 s to fail. A guest of a busy owner does go by way of home after one failure.
+
+## State
+Open. `tests/cases/drain-beside-cut` shows it, and is expected to fail.

@@ -1,0 +1,19 @@
+# shellcheck shell=bash
+# For cases whose program must print on a host what it prints without roam. See after-move.h.
+
+# same_after_move PROGRAM [ARGUMENT...]: ends the case as failed unless output and status on n1 are those of a native run.
+same_after_move() {
+    local native away job
+    touch "$N0_HOME/go"
+    native=$(on n0 "$ONE_USER" "./$1" "${@:2}") || broken "it fails without roam: $native"
+    [[ $(on n0 "$ONE_USER" roam run "./$1" "${@:2}") == "$native" ]] || broken "it differs at home too"
+    rm -f "$N0_HOME/go" "$N0_HOME/ready"
+    on n0 "$ONE_USER" roam run "./$1" "${@:2}" >"$ROAM_LAB/said" &
+    job=$!
+    within 30 test -s "$N0_HOME/ready" || broken "the program did not start"
+    within 30 on n0 "$ONE_USER" roam move "$(<"$N0_HOME/ready")" n1 >&2 || broken "it was not moved"
+    touch "$N0_HOME/go"
+    wait $job || fail "status $? after \"$(<"$ROAM_LAB/said")\", natively \"$native\". $(on n0 0 roam events --lost | tail -n 1)"
+    away=$(<"$ROAM_LAB/said")
+    [[ $away == "$native" ]] || fail "on a host \"$away\", natively \"$native\""
+}
