@@ -30,7 +30,7 @@ bytes would mean making the reply before refusing it. Instead a user has eight l
 
 The second was found by reading. A TCP socket with `SO_LINGER` and unsent data makes whoever closes it last wait. Not receiving it
 does not help, since the kernel then closes it in the reader's thread; that only avoids the flush of a FUSE file. What is left is in
-[known-issues.md](../docs/known-issues.md).
+[known-issues.md](known-issues-at-b1890f55.md).
 
 ## Floods
 Three processes of one user of a home, connecting as fast as they could, made a first move take 0.5 to 1 s. We had blamed dropped SYNs, and

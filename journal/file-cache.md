@@ -34,7 +34,7 @@ but each wish for a file that was being written made a fresh look, and so did th
 | Search `/proc` for writers | Misses descriptors in a socket's queue, and costs a walk of the machine for each open. |
 | Revoke at each open | Lending again takes the same look, and an input that many processes open would never stay lent. |
 | Never lend a file that has had a writer | Loses every file that a job writes and then reads, and those that reuse its inode. |
-| Leave it alone for a second, and twice as long each time | Chosen. Rare, but **not exact**: [what remains](../docs/known-issues.md#exactness). |
+| Leave it alone for a second, and twice as long each time | Chosen. Rare, but **not exact**: [what remains](known-issues-at-b1890f55.md#exactness). |
 
 Lab, two runs of 10 s each, with a guest that opens, reads and `stat`s the file and a writer at home that opens it a million times:
 102 and 134 opens failed before, and none after. Only the pauses have a test, since the race can still be lost.

@@ -11,7 +11,7 @@ The README of 6ea925e listed 40 cases under "Lost data and wrong answers" and "P
 A proof here is an argument from how Linux behaves, checked by reading and a few probes. Several assume that what worked at 6ea925e has to go on working.
 
 ## The cases of 6ea925e that pass
-A case is one program. Narrower forms of some bugs remain, and [known-issues.md](../docs/known-issues.md) has them all.
+A case is one program. Narrower forms of some bugs remain, and [known-issues.md](known-issues-at-b1890f55.md) has them all.
 
 | cases | cause | what remains, or should be known |
 |---|---|---|
@@ -76,7 +76,7 @@ A case is one program. Narrower forms of some bugs remain, and [known-issues.md]
 | a signalfd finds an ignored signal | **open**: [its argument was refuted](cause-bare-sigcont.md#second-reading) |
 | a pidfd is readable before the wait succeeds | [proved](cause-zombies-through-the-tracer.md#why-the-early-pidfd-stays) for a parent outside the job; **open** for one inside. It has never been seen |
 
-Every other entry under [Exactness](../docs/known-issues.md#exactness) has no checked proof, and counts as open.
+Every other entry under [Exactness](known-issues-at-b1890f55.md#exactness) has no checked proof, and counts as open.
 
 ## What was run
 | check | at | result |

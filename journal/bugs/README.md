@@ -1,6 +1,6 @@
 # Bugs that have been worked on
 
-Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are the [known issues](../../docs/known-issues.md).
+Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are the [known issues](../../README.md#known-issues).
 [The outside check](../outside-check.md) and [the cost of the fixes](../cost-of-fixes.md) have files of their own.
 
 ## By cause

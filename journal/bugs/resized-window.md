@@ -11,7 +11,7 @@ A process gets a further filter as its second thread is born, or as it comes hom
 every read and write would slow too many programs, so there are three (`abi/src/filter/transfers.rs`): large and vectored transfers; all writes, once the process has a terminal or a TCP socket;
 and reads too, once it has a socket with a timeout. The first two [have since become one](killed-but-writes.md). The keeper looks at the descriptors once, and after that the filter shows the calls that make such ones.
 
-[Long reads, and a process with a seccomp filter of its own](unwatched-calls.md), were mended later. The 256 calls stay for those in [the known issues](../../docs/known-issues.md).
+[Long reads, and a process with a seccomp filter of its own](unwatched-calls.md), were mended later. The 256 calls stay for those in [the known issues](../known-issues-at-b1890f55.md).
 
 ## Test
 `tests/programs/regressions/resized-window.c`, and `tests/programs/driven/first_ignored_signal.c` for pipes, small writes to TCP, an inherited timeout, and a thread that takes the signal without any stop.
