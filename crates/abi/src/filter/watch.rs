@@ -15,10 +15,17 @@ use linux_raw_sys::general::*;
 use super::compile::{ARGS, IP, Instruction, NR};
 use crate::cpu::PAGE;
 
-const FREQUENT: [u32; 4] = [__NR_futex, __NR_getrandom, __NR_madvise, __NR_mmap];
+const FREQUENT: [u32; 3] = [__NR_futex, __NR_madvise, __NR_mmap];
 /// Their pointers are among their first three arguments.
-const RARE: [u32; 6] =
-    [__NR_sigaltstack, __NR_getitimer, __NR_set_tid_address, __NR_get_robust_list, __NR_arch_prctl, __NR_prctl];
+const RARE: [u32; 7] = [
+    __NR_sigaltstack,
+    __NR_getitimer,
+    __NR_set_tid_address,
+    __NR_get_robust_list,
+    __NR_arch_prctl,
+    __NR_prctl,
+    __NR_getrandom,
+];
 
 /// How many of the call's first arguments may point at shared memory, if it is a call that [`watch`] stops.
 pub fn watched_arguments(nr: u64) -> Option<usize> {

@@ -216,6 +216,7 @@ impl Body {
             {
                 true
             }
+            libc::SYS_getrandom => self.touches_shared(args[0]..args[0].saturating_add(args[1])),
             libc::SYS_madvise => is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK),
             libc::SYS_sigaltstack => {
                 let is_awkward = |[at]: [u64; 1]| self.is_shared(at) || self.is_covered(at);
