@@ -127,16 +127,36 @@ impl Guests {
     /// Each user's cgroup comes after those of its jobs.
     fn descendants(&self) -> Vec<Cgroup> {
         let children = |parent: &Cgroup| parent.children().iter().map(|name| parent.child(name)).collect::<Vec<_>>();
-        children(&self.all).into_iter().flat_map(|user| children(&user).into_iter().chain([user])).collect()
+        let users = [&self.all, &self.replays()].into_iter().flat_map(children).collect::<Vec<_>>();
+        users.into_iter().flat_map(|user| children(&user).into_iter().chain([user])).collect()
+    }
+
+    /// Where the replays of this node's own jobs go. Among guests they would starve beside their job's other processes.
+    /// A runner makes this cgroup idle after a lift. That counts only against siblings, so it has a parent to itself.
+    fn replays_path(&self) -> PathBuf {
+        self.path.with_added_extension("replays").join("all")
+    }
+
+    fn replays(&self) -> Cgroup {
+        self.cgroup(&self.replays_path())
+    }
+
+    fn make_replays(&self) -> std::io::Result<PathBuf> {
+        let path = self.replays_path();
+        self.cgroup(path.parent().unwrap_or(&path)).create()?;
+        self.replays().create()?;
+        // The controller may be missing, which has been said at the start.
+        let _ = self.replays().set_task_limit(most_tasks());
+        Ok(path)
     }
 
     /// The CPU time that guests have had, and the memory that they have.
     pub fn usage(&self) -> (Duration, u64) {
-        (self.cpu_time(), self.all.memory_used().unwrap_or(0))
+        (self.cpu_time(), self.all.memory_used().unwrap_or(0) + self.replays().memory_used().unwrap_or(0))
     }
 
     pub fn cpu_time(&self) -> Duration {
-        self.all.cpu_time().unwrap_or_default()
+        self.all.cpu_time().unwrap_or_default() + self.replays().cpu_time().unwrap_or_default()
     }
 
     pub fn bytes_of(&self, job: &JobCgroup) -> u64 {
@@ -148,10 +168,11 @@ impl Guests {
     }
 
     /// A name for a new job's cgroup, which its runner makes, with the user's above it. It tells nothing of either.
-    /// `sibling` is that of another job of the same user.
-    pub fn new_name(&self, sibling: Option<&JobCgroup>) -> JobCgroup {
+    /// `sibling` is that of another job of the same user. `is_own`: this node is its home.
+    pub fn new_name(&self, sibling: Option<&JobCgroup>, is_own: bool) -> JobCgroup {
         let name = |kind| format!("{kind}-{:x}", u64::from_le_bytes(roam_net::random_bytes()));
-        sibling.map_or_else(|| self.path.join(name("user")), |job| users_cgroup(job).to_owned()).join(name("job"))
+        let parent = is_own.then(|| self.make_replays().ok()).flatten().unwrap_or_else(|| self.path.clone());
+        sibling.map_or_else(|| parent.join(name("user")), |job| users_cgroup(job).to_owned()).join(name("job"))
     }
 
     /// The job's runner has gone. Its last processes may take a moment more.

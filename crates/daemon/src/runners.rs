@@ -153,7 +153,8 @@ impl Daemon {
             return Ok(start.waiters.subscribe());
         }
         runners.check_share(key, home)?;
-        let cgroup = self.placing.machine.borrow().guests.new_name(runners.users_cgroups(key, home).next());
+        let cgroup =
+            self.placing.machine.borrow().guests.new_name(runners.users_cgroups(key, home).next(), home == self.node());
         let label = runners.labels.get(&key).cloned().unwrap_or_default();
         let spec = RunnerSpec {
             node: self.spec.clone(),

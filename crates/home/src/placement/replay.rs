@@ -66,7 +66,7 @@ impl Search {
         self.failures >= MOST_HOSTS
     }
 
-    /// For a replay at home, where it is a guest and gets only what the job's other processes leave. Placement takes it for one of
+    /// For a replay at home, where it shares the cores with the job's other processes. Placement takes it for one of
     /// those, and so does not move it. Returns when it had better begin again on this host.
     pub async fn leave_home(
         mut self,
