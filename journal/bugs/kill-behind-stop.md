@@ -1,0 +1,15 @@
+# `roam kill` leaves a job stopped if its stop was still under way
+
+Found by a model checking clients' records.
+
+## How it showed
+A job got `roam kill --signal STOP` and, a second later, `roam kill`, while its host was paused. Both succeeded. The job then stayed stopped, with SIGTERM pending. Without the pause it ended.
+
+## Cause
+`Broadcast::send` (`home/src/record/broadcast.rs`) adds SIGCONT only for a process that has stopped already. A deputy stops only once its body has (`stop_body_first`), which can take 5 s.
+
+## Not fixed
+It is open. A stop that is pending or under way should count too.
+
+## Test
+`tests/cases/kill-behind-stop`, which is expected to fail.
