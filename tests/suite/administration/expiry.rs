@@ -1,6 +1,6 @@
 //! A node that cannot renew its certificate.
 
-use roam_tests::{Lab, PATIENCE, SIGPWR, wait_until};
+use roam_tests::{Lab, PATIENCE, SIGPWR, seconds, wait_until};
 
 use super::signal_daemon;
 use crate::enrolment::{forget_cluster, invite, wait_to_see};
@@ -12,16 +12,20 @@ fn processes_leave_before_a_certificate_expires_and_a_host_that_keeps_them_is_cu
     lab.nodes().for_each(forget_cluster);
     first.exec(&["roam", "init", "--lifetime", "40s"]).ok();
     wait_to_see(first, &["n0"]);
-    for node in [member, lapsing, stubborn] {
+    stubborn.exec(&["roam", "join", &invite(first)]).ok();
+    wait_to_see(first, &["n0", "n3"]);
+    // Its certificate must be the first to expire, or it would end the link itself. They count in whole seconds.
+    std::thread::sleep(seconds(4));
+    for node in [member, lapsing] {
         node.exec(&["roam", "join", &invite(first)]).ok();
     }
     lab.nodes().for_each(|node| wait_to_see(node, &["n0", "n1", "n2", "n3"]));
+    let (kept, _) = member.start_program("--on n3", "hold_memory 1");
+    signal_daemon(stubborn, "STOP");
     let (bystander, pid) = member.start_program("--on n0", "hold_memory 1");
     let (guest, _) = member.start_program("--on n2 --hosts n2", "hold_memory 1");
     let (its_own, _) = lapsing.start_program("--on n1", "hold_memory 1");
-    let (kept, _) = member.start_program("--on n3", "hold_memory 1");
     lab.partition(&[0], &[2]);
-    signal_daemon(stubborn, "STOP");
 
     assert_eq!(kept.wait().signal(), Some(SIGPWR));
     assert!(member.events().iter().any(|event| event["reason"] == "the certificate of n3 has expired"));

@@ -132,6 +132,8 @@ fn a_first_machine_that_is_cut_off_says_so_and_its_revocation_joins_those_that_i
 }
 
 const NODES: usize = 7;
+/// So many of the first.
+const NEVER_REVOKED: usize = 3;
 const STEPS: usize = 24;
 const SMALL_DISK: &str = "tar -C /etc/roam -cf 0.tar . && mount -t tmpfs -o size=1m,mode=755 disk /etc/roam \
     && tar -C /etc/roam -xf 0.tar";
@@ -160,12 +162,12 @@ fn storm(seed: u64) {
     lab.nodes().for_each(|node| restart_after(node, SMALL_DISK));
     wait_until("all to meet", PATIENCE, || lab.node(0).nodes().len() == NODES);
     let mut backups = vec![vec![0]; NODES];
-    // For each confirmed revocation, the nodes that are known to have it. One of them is always spared a restore.
+    // For each confirmed revocation, the lasting members that are known to have it. One of them is always spared a restore.
     let mut confirmed = BTreeMap::<usize, BTreeSet<usize>>::new();
     let mut tried = BTreeSet::new();
     for step in 1..=STEPS {
         let index = if random.bool() { 0 } else { random.usize(..NODES) };
-        let (node, victim, kind) = (lab.node(index), random.usize(3..NODES), random.u8(..12));
+        let (node, victim, kind) = (lab.node(index), random.usize(NEVER_REVOKED..NODES), random.u8(..12));
         let (one, other): (Vec<_>, Vec<_>) = (0..NODES).partition(|&at| at == index || random.u8(..4) == 0);
         eprintln!("step {step}: kind {kind} on n{index}, for n{victim}, beside {one:?}");
         match kind {
@@ -175,7 +177,7 @@ fn storm(seed: u64) {
                 tried.insert(victim);
                 if outcome.code == 0 {
                     let line = outcome.stdout.lines().find(|line| line.contains("have heard")).expect("who has heard");
-                    let holders = (0..NODES).filter(|&at| at == 0 || line.contains(&format!("n{at}")));
+                    let holders = (0..NEVER_REVOKED).filter(|&at| at == 0 || line.contains(&format!("n{at}")));
                     confirmed.insert(victim, holders.collect());
                 } else {
                     assert!(outcome.failure().contains("no other member has heard"));
