@@ -18,6 +18,7 @@ Sending the renewed certificate over each link was rejected, since pages and rel
 
 ## Tests
 `tests/cases/expired-host-goes-on`. `administration::expiry` adds the expiring home, a host that does not cooperate, and a link that outlasts both its certificates.
+In its first draft the home's and that host's expired in the same second, and the host sometimes ended the link first.
 
 ## Cost
 With `--lifetime`, each read and write of a link reads the clock. A link ends with its old certificate if either daemon is down for all the second half of that one's life, or was restarted into another protocol before.

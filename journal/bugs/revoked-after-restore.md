@@ -30,10 +30,15 @@ Each addition comes after the old bytes of a charter, file or exchange, where ea
 ## Tests
 `tests/cases/revoked-after-restore`, `administration::restoring` and `administration::stored`. Their first draft took `roam run --on NODE true` as a probe. That succeeds at home when the node is refused, so they use `roam move`.
 
+One of nine further seeds of the storm lost a revocation. A restored first machine was cut off with a node whose revocation it had forgotten. Only that node heard, as the command said, and then the first machine was restored again.
+No member had ever had it. The storm had counted the revoked node as a holder, and now counts only lasting members.
+
+The test of the page once waited in vain for a newcomer. By reading, a daemon that started during `roam join` could read the seeds before they were written, and the identity after. It now reads the seeds after the identity too.
+
 ## Cost
 `roam revoke` makes two connections to each member, and waits up to 5.5 s for each 256 that are off. It now fails where no other member is up, and succeeds when it is repeated. A node that misses a member sends up to three more datagrams every 1.5 s.
 
 ## What a restore still loses
 - A token that was used after the backup works again until it expires. The documented steps remove the tokens.
-- The name of a machine that joined after the backup, and has been off since the restore, can be given to a newcomer. A revocation bars both.
+- The name of a machine that joined after the backup, and has been off since the restore, can be given to a newcomer. A revocation bars both (`tests/cases/name-twice-after-restore`). Going by the names that members have met was rejected, since their lists can hold those of an earlier cluster.
 - A node of an earlier version holds one branch only. If that is the shorter one, it is cut off until it is upgraded. `roam revoke` lists it as not having heard.

@@ -121,7 +121,7 @@ impl Enrolment {
 impl Files {
     fn settings(self) -> Result<Settings> {
         let flags = Settings { config: self.config, identity: self.identity, ..Settings::default() };
-        if flags.file().exists() { flags.with_file() } else { Ok(flags) }
+        if flags.file().symlink_metadata().is_ok() { flags.with_file() } else { Ok(flags) }
     }
 }
 

@@ -3,7 +3,7 @@
 //! All of this can wait for the disk, so once the daemon serves, it is done through `State::on_disk`.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -107,12 +107,18 @@ pub fn read_all(state: &Path) -> Vec<SavedJob> {
     let read_or_remove = |job| {
         let file = open(state, job).ok()?;
         let (has_keeper, saved) = (has_keeper(&file), read(state, file).filter(|saved| saved.row.job == job));
-        if saved.is_none() && !has_keeper {
+        if saved.is_none() && !has_keeper && open(state, job).is_ok_and(may_be_own) {
             remove(state, job);
         }
         saved
     };
     jobs.into_iter().filter_map(read_or_remove).collect()
+}
+
+/// Whether it begins as a job's file does, or with the zeros that a power cut can leave.
+fn may_be_own(mut file: File) -> bool {
+    let mut head = [0; 2];
+    file.read(&mut head).is_ok() && matches!(head, [0 | b'\n', 0 | b'{'])
 }
 
 pub fn read(state: &Path, file: File) -> Option<SavedJob> {

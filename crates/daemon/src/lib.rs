@@ -4,7 +4,6 @@
 //! introduce themselves to the next one.
 
 mod address;
-mod cache;
 mod cluster_jobs;
 mod commands;
 mod cores;
@@ -147,9 +146,10 @@ async fn serve(flags: Settings, settings: Settings, inherited: Vec<OwnedFd>) -> 
     upgrade::reap_inherited_children();
     let identity = preflight::load_identity(&settings)?;
     identity.read_files_in_background();
+    // `roam join` may have finished since the settings were read.
+    let settings = settings.with_seeds();
     let node = identity.node().clone();
     let state = state::State::open(&settings.state())?;
-    cache::prepare(&settings.cache())?;
     let ports = ports::Ports::open(&settings, inherited)?;
     let listeners = server::Listeners::bind(&settings, &identity, ports.peers()?, ports.loopback()?)?;
     let generation = state.next_generation()?;

@@ -73,9 +73,7 @@ impl Machine {
     }
 
     pub fn available_bytes(&self) -> u64 {
-        let within_limit =
-            self.whole_limit_bytes.map(|limit| limit.saturating_sub(self.whole.memory_used().unwrap_or(0)));
-        meminfo("MemAvailable:").min(within_limit.unwrap_or(u64::MAX))
+        self.whole.memory_available(self.whole_limit_bytes)
     }
 
     /// The CPU time that the daemon and the runners have used since the last call.

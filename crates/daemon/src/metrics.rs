@@ -131,13 +131,13 @@ impl Daemon {
     }
 
     fn describe_jobs(&self, page: &mut Page) {
-        let (demands, history) = (self.own_report().demands, self.history.borrow());
+        let ((cores, waiting), history) = (self.placing.node.borrow().cores_and_waiting(), self.history.borrow());
         let Totals { moves, refusals, losses, jobs, ended, .. } = &history.totals;
         page.begin("jobs", "Running jobs whose home this is.").value(self.keepers.borrow().rows().count());
         page.begin("job_cores", "Cores that they use, here and away.");
-        page.value(demands.iter().map(|demand| demand.cores).sum::<u32>());
+        page.value(cores);
         page.begin("waiting_processes", "Their processes that lack a core.");
-        page.value(demands.iter().map(|demand| demand.waiting).sum::<u32>());
+        page.value(waiting);
         page.begin("moves_total", "Moves of this home's processes.").value(moves);
         page.begin("refused_moves_total", "Moves that were refused or failed.").value(refusals);
         page.begin("lost_processes_total", "Processes that were lost with their hosts.").value(losses);

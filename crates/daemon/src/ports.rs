@@ -5,10 +5,13 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use anyhow::{Result, anyhow};
 use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, getsockname, listen, socket_with, sockopt};
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::{Settings, systemd, trouble};
 
@@ -81,6 +84,21 @@ impl Ports {
             [&self.peers, &self.gossip].into_iter().chain(&self.loopback).chain(&self.metrics).map(AsFd::as_fd);
         sockets.into_iter().try_for_each(|socket: BorrowedFd| Ok(fcntl_setfd(socket, FdFlags::empty())?))
     }
+}
+
+/// The ports of the daemon that listens on this local socket.
+pub fn of_daemon(socket: &Path) -> io::Result<Vec<u16>> {
+    let pid = sockopt::socket_peercred(UnixStream::connect(socket)?)?.pid;
+    let (daemon, mut ports) = (pidfd_open(pid, PidfdFlags::empty())?, Vec::new());
+    for entry in std::fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero()))?.flatten() {
+        if entry.path().read_link().is_ok_and(|target| target.to_string_lossy().starts_with("socket:"))
+            && let Ok(number) = entry.file_name().to_string_lossy().parse()
+            && let Ok(socket) = pidfd_getfd(&daemon, number, PidfdGetfdFlags::empty())
+        {
+            ports.extend(port_of(&socket).map(|(_, address)| address.port()));
+        }
+    }
+    if ports.is_empty() { Err(io::Error::other("the daemon's sockets cannot be seen")) } else { Ok(ports) }
 }
 
 fn bind((kind, address): Port) -> io::Result<OwnedFd> {

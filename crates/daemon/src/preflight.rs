@@ -10,7 +10,7 @@ use roam_net::identity::Identity;
 use roam_os::cgroup::Cgroup;
 use rustix::net::SocketAddrUnix;
 
-use crate::{Settings, trouble};
+use crate::{Settings, ports, state, trouble};
 
 /// A daemon that is about to give way tells the check of its successor which port it holds.
 pub const HELD_PORT_VARIABLE: &str = "ROAM_HELD_PORT";
@@ -38,10 +38,16 @@ pub fn check(settings: &Settings) -> Result<()> {
     for (key, folder) in [("state", settings.state()), ("cache", settings.cache()), ("socket", sockets)] {
         check_folder(&folder).with_context(|| format!("`{key}`: cannot make files in {}", folder.display()))?;
     }
+    state::check_is_own(&settings.state())?;
     SocketAddrUnix::new(socket.with_extension("new")).context("`socket` is too long")?;
     let wanted = settings.listening_address();
-    let is_new = held_port.is_some_and(|held| held != wanted.port());
-    let address = if is_new { wanted } else { SocketAddr::new(wanted.ip(), 0) };
+    let held = held_port.map(|port| vec![port]).or_else(|| ports::of_daemon(&socket).ok());
+    let is_new = |address: &SocketAddr| held.as_ref().is_some_and(|held| !held.contains(&address.port()));
+    // A daemon goes on without metrics, so only root's own check minds them.
+    if let Some(metrics) = settings.metrics.and_then(|it| it.0).filter(|it| held_port.is_none() && is_new(it)) {
+        TcpListener::bind(metrics).map_err(|error| anyhow!(trouble::listening("TCP", metrics, "metrics", &error)))?;
+    }
+    let address = if is_new(&wanted) { wanted } else { SocketAddr::new(wanted.ip(), 0) };
     let refusal = |transport, error| anyhow!(trouble::listening(transport, address, "port", &error));
     TcpListener::bind(address).map_err(|error| refusal("TCP", error))?;
     UdpSocket::bind(address).map_err(|error| refusal("UDP", error))?;

@@ -114,7 +114,8 @@ pub fn read(settings: &Settings) -> Addresses {
 
 fn write(folder: &Path, addresses: &Addresses) -> io::Result<()> {
     let draft = folder.join(FILE).with_extension("new");
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    let _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     file.write_all(&serde_json::to_vec(addresses)?)?;
     fs::rename(draft, folder.join(FILE))
 }

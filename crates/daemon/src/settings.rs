@@ -1,12 +1,14 @@
 //! The daemon's settings: each is a key of `roam.toml` and a flag of `roam daemon`.
 
 use roam_protocol::local::RecoverySpec;
+use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use roam_protocol::NodeId;
 use roam_protocol::cpu::Cpu;
 use serde::Deserialize;
 
@@ -121,13 +123,20 @@ pub struct Settings {
 impl Settings {
     /// Takes from the file whatever these flags leave open.
     pub(crate) fn with_file(self) -> Result<Settings> {
+        // Its server may be yet to come, so this is no mistake after which systemd should give up.
+        let is_dangling = self.file().is_symlink() && !self.file().exists();
+        ensure!(!is_dangling, "{} is a link to a file that cannot be reached; is it mounted?", self.file().display());
         let remedy = format!("Correct {} or the flag; `roam daemon --help` lists the settings", self.file().display());
         let checked = self.merged().and_then(|settings| settings.check().map(|()| settings));
-        let mut settings = checked.map_err(|error| BadSetting(format!("{error:#}. {remedy}")))?;
-        if settings.peers.is_empty() {
-            settings.peers = roam_net::enrolment::seeds(&settings.identity());
+        Ok(checked.map_err(|error| BadSetting(format!("{error:#}. {remedy}")))?.with_seeds())
+    }
+
+    /// Without `peers`, takes those that `roam join` has left.
+    pub(crate) fn with_seeds(mut self) -> Settings {
+        if self.peers.is_empty() {
+            self.peers = roam_net::enrolment::seeds(&self.identity());
         }
-        Ok(settings)
+        self
     }
 
     fn merged(self) -> Result<Settings> {
@@ -182,6 +191,10 @@ impl Settings {
         ensure!(!self.address().is_some_and(is_of_many), "`address` must be one of this machine's own");
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
+        for (key, size) in [("memory", self.memory), ("reserve", self.reserve)] {
+            let bytes = size.map_or(0, |size| size.0);
+            ensure!(bytes == 0 || bytes >= 1 << 20, "`{key}` is only {bytes} bytes; give it a unit, like \"4G\"");
+        }
         let limits = machine::limits(self, &Cores::of_this_process(self), None);
         ensure!(limits.guest_slots() > 0, "`reserve_cores` leaves guests none of {} cores", limits.slots);
         ensure!(limits.guest_bytes() > 0, "`reserve` leaves guests none of {} MB", limits.total_bytes >> 20);
@@ -206,13 +219,20 @@ impl Settings {
             ensure!(is_named && is_folder, "`{key}` needs folders other than /, not {folder:?}");
         }
         let is_name = |name: &str| !name.is_empty() && !name.contains([',', ' ']);
+        let is_node = |name: &str| name == "home" || roam_net::enrolment::check_name(&NodeId(name.into())).is_ok();
+        let mut groups = HashSet::new();
         for host in &self.hosts {
-            ensure!(is_name(host), "'{host}' in `hosts` is not the name of one node or group");
+            ensure!(
+                is_node(host) || self.group(host).is_some(),
+                "'{host}' in `hosts` is not the name of one node or group"
+            );
         }
         for group in &self.groups {
             let (name, nodes) = group.split_once('=').unwrap_or_default();
-            let is_sound = is_name(name.trim()) && nodes.split(',').map(str::trim).any(is_name);
+            let nodes: Vec<_> = nodes.split(',').map(str::trim).filter(|node| !node.is_empty()).collect();
+            let is_sound = is_name(name.trim()) && !nodes.is_empty() && nodes.into_iter().all(is_node);
             ensure!(is_sound, "the group `{group}` should be like \"lab=desk1,desk2\"");
+            ensure!(groups.insert(name.trim()), "`groups` has two that are called {name}; make one of them");
             ensure!(name.trim() != "all", "no group can be called `all`, which means every node");
         }
         Ok(())

@@ -1,18 +1,22 @@
 //! The little that a daemon remembers from the one before it.
 
 use std::cell::Cell;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::disk::Disk;
 
 const DRAINING_FILE: &str = "draining";
+/// Made when the owner closes the node, and there for as long as that lasts.
+pub const CLOSED_FILE: &str = "closed-by-owner";
+const SUBFOLDERS: [&str; 2] = ["jobs", "rolls"];
+const FILES: [&str; 7] = ["lock", "last-job", "generation", "roster", "roster.new", DRAINING_FILE, CLOSED_FILE];
 
 pub struct State {
     _lock: File,
@@ -26,6 +30,9 @@ impl State {
     /// Also makes sure that no other daemon uses the folder.
     pub fn open(folder: &Path) -> Result<State> {
         fs::create_dir_all(folder).with_context(|| format!("making {}", folder.display()))?;
+        check_is_own(folder)?;
+        // Before a user can take the names. On a full disk they are made when they are needed.
+        SUBFOLDERS.iter().for_each(|name| _ = DirBuilder::new().mode(0o700).create(folder.join(name)));
         // Whoever can open a file can lock it. This one has never been open to users, as the counters once were.
         let lock = open_privately(&folder.join("lock"))?;
         lock.try_lock().map_err(|_| anyhow!("another daemon is using {}; stop it first", folder.display()))?;
@@ -80,6 +87,15 @@ impl State {
             .unwrap_or_else(|| Err(io::Error::other("its disk does not answer")))
             .context(changing)
     }
+}
+
+/// The folder may hold other things, but nothing of a user's under a name that the daemon overwrites or empties.
+pub fn check_is_own(folder: &Path) -> Result<()> {
+    for path in SUBFOLDERS.iter().chain(&FILES).map(|name| folder.join(name)) {
+        let is_users = path.symlink_metadata().is_ok_and(|status| status.uid() != 0);
+        ensure!(!is_users, "{} belongs to a user; set `state` to a folder that only roam uses", path.display());
+    }
+    Ok(())
 }
 
 pub fn is_draining(folder: &Path) -> bool {

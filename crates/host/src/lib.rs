@@ -27,6 +27,7 @@ mod sandbox;
 mod session;
 mod swaps;
 mod transfer;
+mod unattended;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -55,6 +56,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let _ = runner.make_cgroups();
         let (identity, line) = (runner.identity.clone(), runner.daemon.clone());
         tokio::task::spawn_local(identity.follow_renewals(move |node| line.send(FromRunner::AskRenewal(node))));
+        tokio::task::spawn_local(unattended::watch_owners_memory(runner.clone()));
         let serve = async {
             let mut needed = Instant::now();
             let linger =

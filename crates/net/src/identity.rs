@@ -43,6 +43,7 @@ pub(crate) struct Tls {
     pub server: Arc<ServerConfig>,
     /// For those who come with an invitation, and have no certificate yet.
     pub for_newcomers: Arc<ServerConfig>,
+    certificate: CertificateDer<'static>,
     term: Option<Term>,
 }
 
@@ -105,18 +106,26 @@ impl Identity {
     /// A job may outlast its node's certificate, so each process looks for the next by itself.
     pub(crate) fn tls(&self) -> Tls {
         let current = || self.tls.lock().expect("never poisoned").clone();
-        if let Some(term) = current().term.filter(Term::is_due) {
-            let (folder, tls) = (self.folder.clone(), self.tls.clone());
-            self.register.rereader.run(move || {
-                if let Ok(certificate) = read_pem(&folder.join(CERTIFICATE_FILE))
-                    && Term::of(&certificate) != Some(term)
-                    && let Ok(renewed) = Tls::new(&folder, certificate)
-                {
-                    *tls.lock().expect("never poisoned") = renewed;
-                }
-            });
+        if current().term.is_some_and(|term| term.is_due()) {
+            self.look_for_next_certificate();
         }
         current()
+    }
+
+    /// Takes up one of the same name and cluster, also if it has a new key.
+    fn look_for_next_certificate(&self) {
+        let Self { node, tls, register, folder } = self.clone();
+        self.register.rereader.run(move || {
+            let known = tls.lock().expect("never poisoned").certificate.clone();
+            if let Ok(certificate) = read_pem(&folder.join(CERTIFICATE_FILE))
+                && certificate != known
+                && named_in(&certificate).is_ok_and(|named| named == node)
+                && register.check_cluster().is_ok()
+                && let Ok(next) = Tls::new(&folder, certificate)
+            {
+                *tls.lock().expect("never poisoned") = next;
+            }
+        });
     }
 
     /// From now on the current runtime's blocking threads look for a new charter or certificate.
@@ -127,7 +136,11 @@ impl Identity {
     /// Acts on the bytes of a [`Notice`] from this node's daemon.
     pub fn heed(&self, notice: &[u8]) {
         let heed = || match postcard::from_bytes(notice)? {
-            Notice::Charter(branches) => self.register.hold(branches).map(drop),
+            Notice::Charter(branches) => {
+                // This node itself may have been revoked, and enrolled anew.
+                self.look_for_next_certificate();
+                self.register.hold(branches).map(drop)
+            }
             Notice::Renewed(holder, expires) => {
                 self.register.terms.extend(holder, expires);
                 Ok(())
@@ -175,14 +188,14 @@ impl Tls {
             server.clone().with_no_client_auth().with_single_cert(vec![certificate.clone()], key.clone_key())?;
         let mut server = server
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
-            .with_single_cert(vec![certificate], key)?;
+            .with_single_cert(vec![certificate.clone()], key)?;
         // Each job's links end in processes of their own, so a ticket would never be used.
         client.resumption = rustls::client::Resumption::disabled();
         (server.send_tls13_tickets, for_newcomers.send_tls13_tickets) = (0, 0);
         // The node's name would travel in the clear.
         client.enable_sni = false;
         let (client, server, for_newcomers) = (Arc::new(client), Arc::new(server), Arc::new(for_newcomers));
-        Ok(Tls { client, server, for_newcomers, term })
+        Ok(Tls { client, server, for_newcomers, certificate, term })
     }
 }
 

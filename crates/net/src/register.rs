@@ -98,8 +98,7 @@ impl Register {
         // The daemon and `roam revoke` take turns, by a file that no user can open and so lock.
         let turn = File::open(self.folder.join(KEY_FILE)).context("opening the node's key")?;
         turn.lock()?;
-        let authority: CertificateDer = read_pem(&self.folder.join(AUTHORITY_FILE))?;
-        ensure!(authority == self.authority, "this machine is in another cluster now; restart its daemon");
+        self.check_cluster()?;
         let (path, reserve) = (self.folder.join(CHARTER_FILE), self.folder.join(RESERVE_FILE));
         let [filed, reserved] = [&path, &reserve].map(|path| load(path).and_then(|stored| self.hold(stored)).ok());
         let (edition, bytes) = self.stored_form()?;
@@ -112,6 +111,12 @@ impl Register {
             return if is_reserved { Ok(()) } else { Err(error.into()) };
         }
         self.copy.lock().edition_in_file = edition;
+        Ok(())
+    }
+
+    pub(crate) fn check_cluster(&self) -> Result<()> {
+        let authority: CertificateDer = read_pem(&self.folder.join(AUTHORITY_FILE))?;
+        ensure!(authority == self.authority, "this machine is in another cluster now; restart its daemon");
         Ok(())
     }
 

@@ -415,6 +415,8 @@ pub struct Terms {
     pub node_bytes: u64,
     /// The memory of its file cache, which falls as the node fills up.
     pub cache_bytes: u64,
+    /// What is kept free for the node's owner.
+    pub reserve_bytes: u64,
     /// The node's owner cannot wait for the bodies to be moved, so they go to the disk.
     pub must_page_out: bool,
     /// That is because he is about to run out of memory, so it cannot wait for an idle core either.

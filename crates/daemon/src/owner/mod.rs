@@ -3,6 +3,8 @@
 mod hours;
 mod sessions;
 
+use std::fs::{self, File};
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use jiff::tz::TimeZone;
 pub use sessions::{YieldTo, someone_at_a_seat, someone_present};
 
 use crate::Daemon;
+use crate::state::CLOSED_FILE;
 
 /// Guests yield the CPU at once in any case, so there is no hurry.
 const PAUSE: Duration = Duration::from_secs(5);
@@ -21,7 +24,12 @@ impl Daemon {
     pub async fn watch_owner(self: Rc<Self>) {
         let (hours, yield_to) = (&self.settings.hours, self.settings.yield_to.unwrap_or_default());
         let (mut before, mut has_complained) = (None, false);
-        while !hours.is_empty() || yield_to != YieldTo::Load {
+        // Before any runner is served, or its guests would come back from the disk.
+        if let Ok(since) = fs::metadata(self.settings.state().join(CLOSED_FILE)).and_then(|status| status.modified()) {
+            self.placing.tell(|placer| placer.ledger.inherit_owner(since.elapsed().unwrap_or_default()));
+            before = Some("it was closed before this daemon started");
+        }
+        while !hours.is_empty() || yield_to != YieldTo::Load || before.is_some() {
             let claim = if hours.is_empty() || hours::include(hours, TimeZone::system().to_datetime(Timestamp::now())) {
                 someone_present(yield_to).await.unwrap_or_else(|error| {
                     // A machine without logind has no desktop, so the default needs no complaint.
@@ -39,6 +47,11 @@ impl Daemon {
                     Some(reason) => tracing::info!("guests must leave, since {reason}"),
                     None => tracing::info!("guests may come again"),
                 }
+                let mark = move |state: &Path| match claim {
+                    Some(_) => File::create_new(state.join(CLOSED_FILE)).map(drop),
+                    None => fs::remove_file(state.join(CLOSED_FILE)),
+                };
+                self.state.on_disk(mark).await;
             }
             tokio::time::sleep(PAUSE).await;
         }

@@ -247,7 +247,7 @@ fn parameters() -> CertificateParams {
 }
 
 /// No capitals, because TLS would take `N1` for `n1`.
-pub(super) fn check_name(node: &NodeId) -> Result<()> {
+pub fn check_name(node: &NodeId) -> Result<()> {
     let is_plain = node.0.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.'));
     ensure!(
         is_plain && node.0.len() <= NAME_LIMIT && node.0 != "home" && identity::server_name(node).is_ok(),

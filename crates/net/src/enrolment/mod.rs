@@ -10,7 +10,7 @@ mod joining;
 mod renewal;
 mod token;
 
-pub use authority::Authority;
+pub use authority::{Authority, check_name};
 pub use comparing::{Compared, Receipt, answer_comparison, compare};
 pub use credentials::{is_member, seeds};
 pub use joining::{Application, Welcome, admit, has_joined, join};

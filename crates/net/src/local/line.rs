@@ -74,6 +74,14 @@ impl<T: Serialize> LineSender<T> {
         });
     }
 
+    pub fn is_away(&self) -> bool {
+        self.backlog.borrow().daemon_away
+    }
+
+    pub async fn until_away(&self) {
+        let _ = self.backlog.subscribe().wait_for(|backlog| backlog.daemon_away).await;
+    }
+
     /// Returns once everything is written, or the daemon is away.
     pub async fn flush(&self) {
         let settled = |backlog: &Backlog| backlog.daemon_away || (backlog.frames.is_empty() && !backlog.writing);

@@ -101,6 +101,12 @@ impl Cgroup {
         Ok(limits.filter(|&bytes| bytes < UNLIMITED_BYTES).min())
     }
 
+    /// What the machine has free, within this cgroup's limit if it has one.
+    pub fn memory_available(&self, limit_bytes: Option<u64>) -> u64 {
+        let within_limit = limit_bytes.map(|limit| limit.saturating_sub(self.memory_used().unwrap_or(0)));
+        crate::procfs::meminfo("MemAvailable:").min(within_limit.unwrap_or(u64::MAX))
+    }
+
     /// The memory that it uses, less the cached files that the kernel can take back.
     pub fn memory_used(&self) -> io::Result<u64> {
         self.memory_used_if_above(0)

@@ -103,6 +103,10 @@ impl Jobs {
         self.debts.tick(interval, &users);
     }
 
+    pub fn cores_and_waiting(&self) -> (u32, u32) {
+        self.jobs.values().fold((0, 0), |(cores, waiting), job| (cores + job.need.cores, waiting + job.need.waiting))
+    }
+
     pub fn demands(&self) -> Vec<Demand> {
         let mut by_user: BTreeMap<u32, Demand> = BTreeMap::new();
         for Job { user, need, .. } in self.jobs.values().filter(|job| job.need.cores > 0 || job.need.waiting > 0) {

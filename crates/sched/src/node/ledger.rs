@@ -105,6 +105,12 @@ impl Ledger {
         self.settle();
     }
 
+    /// For a new daemon, on a desktop that has been closed for this long.
+    pub fn inherit_owner(&mut self, present_for: Duration) {
+        self.owner_present_for = Some(present_for);
+        self.settle();
+    }
+
     pub fn set_threads_per_core(&mut self, threads: u32) {
         self.capacity.threads_per_core = threads;
     }
@@ -269,6 +275,7 @@ impl Ledger {
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
             node_bytes: (self.available_bytes() + self.part(key).used_bytes) / STEP_BYTES * STEP_BYTES,
             must_page_out: self.capacity.owner_is_nearly_out() || must_leave || self.needed_for >= TIME_TO_MAKE_ROOM,
+            reserve_bytes: self.limits().reserve_bytes,
             is_urgent: self.capacity.owner_is_nearly_out(),
             is_gentle: self.owner_needs_every_core(),
             ..Terms::default()

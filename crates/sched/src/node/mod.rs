@@ -178,6 +178,11 @@ impl Node {
         self.jobs.set_claiming(key, node, claim != Claim::default());
     }
 
+    /// The cores that this home's jobs use, and their processes that lack one. A report has only the largest users', roughly.
+    pub fn cores_and_waiting(&self) -> (u32, u32) {
+        self.jobs.cores_and_waiting()
+    }
+
     pub fn end_job(&mut self, key: JobKey) {
         self.steps.extend(self.jobs.remove(key).into_iter().map(|node| Step::Release(key, node)));
     }
