@@ -1,15 +1,9 @@
-# A move cuts a `pwritev2` that has a flag
+# A move cut a `pwritev2` that had a flag
 
-Found by a model checking clients' records.
+**Found by** a model checking a record of requests against the promises. A write of 300,000 bytes to a pipe with `RWF_DSYNC` returned 65,536.
 
-## How it showed
-A `pwritev2` of 300,000 bytes to a pipe, with `RWF_DSYNC` or `RWF_APPEND`, returned 65,536 when its process was moved. Without the flag, or without the move, it wrote all.
+**Cause.** The rest of a call is a plain `write`, so a call with any flag had no rest.
 
-## Cause
-`Transfer::buffers` (`home/src/trace/transfer.rs`) has none for a `pwritev2` with flags, so such a call has no rest.
+**Fix.** Flags for syncing, polling and appending mean nothing to a pipe, a socket or a terminal, so there the call has one. It costs nothing. With other flags, or to a FUSE file, such a write still returns its short count.
 
-## Not fixed
-It is open. On a pipe, a socket or a terminal the flags for syncing and appending mean nothing, so the rest could be a plain `write`. `RWF_NOWAIT` must not go on, and `RWF_NOSIGNAL` must be kept.
-
-## Test
-`tests/cases/flagged-write-cut-short`, which is expected to fail.
+**Test.** `tests/cases/flagged-write-cut-short`.

@@ -1,15 +1,11 @@
-# A move or an ignored signal cuts a read below its low-water mark
+# A move or an ignored signal cut a read below its low-water mark
 
-Found by a model checking clients' records.
+**Found by** a model checking a record of requests against the promises. A read of a socket with `SO_RCVLOWAT` at 100 returned 40 bytes.
 
-## How it showed
-A read of a socket with `SO_RCVLOWAT` at 100 had 40 bytes and was waiting for the rest. After a move it returned 40, on Unix and TCP sockets alike. So it did at home when a child ended, though SIGCHLD had no handler. Natively it returns 100.
+**Cause.** roam knew `MSG_WAITALL` and a terminal's `VMIN`, but not that mark.
 
-## Cause
-`Transfer::waits_for_all` (`home/src/trace/transfer.rs`) knows `MSG_WAITALL` and a terminal's `VMIN`, but not the low-water mark. So the count of a read that was woken passes for final.
+**Fix.** The mark is treated as `VMIN` is: the rest of a `read`, `readv` or `recv` waits for what is still lacking. It costs a look at the socket whenever a thread stops just after a short read of one.
 
-## Not fixed
-It is open. The rest of such a read has to wait only for what the mark still lacks, as for `VMIN`. `readv`, `recv` and `recvmsg` go by the same mark.
+**What is left.** A `recvmsg` has no such rest, and still returns the shorter count. No byte is lost (`tests/cases/low-water-recvmsg`).
 
-## Test
-`tests/cases/low-water-cut-short`, which is expected to fail.
+**Test.** `tests/cases/low-water-cut-short`.

@@ -84,6 +84,11 @@ pub fn has_peek_offset(socket: BorrowedFd) -> bool {
     get(socket, libc::SO_PEEK_OFF).is_some_and(|offset| offset >= 0)
 }
 
+/// The least number of bytes for which a read of the socket waits.
+pub fn low_water_mark(socket: BorrowedFd) -> u64 {
+    get(socket, libc::SO_RCVLOWAT).map_or(1, |mark| mark as u64)
+}
+
 fn if_known(outcome: io::Result<()>) -> io::Result<()> {
     match outcome {
         Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => Ok(()),

@@ -80,9 +80,9 @@ struct Shared {
     stopped: Locked<bool>,
     job_stopped: Locked<bool>,
     dumping_core: Locked<bool>,
-    /// Its latest stop is `Syscall`. An interrupt that has crossed the entry to a call still wakes that after its `Seccomp` stop.
-    is_at_call: Locked<bool>,
-    /// It has been interrupted since it was last resumed from any other stop.
+    latest: Locked<Option<Status>>,
+    /// It has been interrupted since it was last resumed from any stop but `Syscall`. An interrupt that has crossed the entry to a call
+    /// still wakes that after its `Seccomp` stop.
     interrupted: Locked<bool>,
     /// It has been interrupted since its last stop began.
     is_trap_asked: Locked<bool>,
@@ -123,7 +123,7 @@ impl Tracee {
         self.0.shielded.set(false);
         self.0.pass.set(None);
         self.0.stopped.set(true);
-        self.0.is_at_call.set(status == Status::Syscall);
+        self.0.latest.set(Some(status));
         self.0.asked_trap.update(|asked| asked.filter(|_| status == Status::Trap));
         match status {
             Status::Trap => self.0.job_stopped.set(false),
@@ -187,6 +187,11 @@ impl Tracee {
         self.0.stopped.set(false);
         self.0.let_go.replace(pidfd.map(Arc::downgrade));
         Ok(())
+    }
+
+    /// It is no longer traced, whether or not it is a first thread and so has a pidfd.
+    pub(crate) fn let_go(&self, pidfd: Option<&Arc<OwnedFd>>) -> io::Result<()> {
+        if pidfd.is_some() { self.finish_exit(pidfd) } else { self.plain(libc::PTRACE_DETACH, 0) }
     }
 
     /// Whether it is a first thread that has left its exit stop untraced. Its `Ended` comes with the end of its process.
@@ -524,7 +529,9 @@ impl Tracee {
     fn check_no_exit(&self) -> io::Result<()> {
         let info = self.signal_info()?;
         let is_exiting = (info.signal(), info.code()) == (libc::SIGTRAP, libc::SIGTRAP | libc::PTRACE_EVENT_EXIT << 8);
-        if is_exiting { Err(gone()) } else { Ok(()) }
+        // A program can queue a signal with just these details.
+        let is_signal = || self.0.latest.get() == Some(Status::Signal(libc::SIGTRAP)) && !self.is_dying();
+        if is_exiting && !is_signal() { Err(gone()) } else { Ok(()) }
     }
 
     /// At a `Seccomp` stop: the number that the filter gave with its verdict.
@@ -574,7 +581,7 @@ impl Tracee {
         unsafe { self.request(request, 0, number as usize) }?;
         if is_resuming {
             self.0.stopped.set(false);
-            self.0.interrupted.set(self.may_be_interrupted() && self.0.is_at_call.get());
+            self.0.interrupted.set(self.may_be_interrupted() && self.0.latest.get() == Some(Status::Syscall));
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::ReentrantMutex;
-use roam_abi::cpu::Registers;
+use roam_abi::cpu::{Registers, SignalInfo};
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, sleep_until};
 
@@ -134,6 +134,33 @@ impl Tracer {
             self.lingering.borrow_mut().insert(tid);
         }
         outcome
+    }
+
+    /// For a thread that has stopped for a fault with no handler, which Linux lets end its process only if it is not traced.
+    /// It is let go, and meets the fault again.
+    pub fn let_crash(&self, tracee: &Tracee, fault: SignalInfo) -> io::Result<()> {
+        const TRAP_FLAG: u64 = 1 << 8;
+        let (tid, mut registers) = (tracee.tid(), tracee.registers()?);
+        // These two are reported after their instruction.
+        match fault.signal() {
+            libc::SIGSYS => registers = registers.before_call(registers.rax),
+            libc::SIGTRAP if tracee.peek(registers.rip.wrapping_sub(1), 1).is_ok_and(|code| code == [0xcc]) => {
+                registers.rip -= 1
+            }
+            _ => {}
+        }
+        // Should the fault be gone by now, it still gets no further than one instruction.
+        tracee.set_registers(Registers { eflags: registers.eflags | TRAP_FLAG, ..registers })?;
+        tracee.set_mask(u64::MAX)?;
+        let end = decode(fault.signal(), process_cpu_ns(tid));
+        let pidfd = self.exits.borrow_mut().watch(tid, end).ok();
+        pidfd.iter().for_each(|_| tracee.prepare_reaping());
+        let _deaths = self.deaths.lock();
+        tracee.let_go(pidfd.as_ref()).inspect_err(|_| _ = self.exits.borrow_mut().unwatch(tid))?;
+        if pidfd.is_none() {
+            self.end(tracee, end);
+        }
+        Ok(())
     }
 
     pub fn tell_deaths_to(&self, mourner: impl Fn(i32) + Send + Sync + 'static) {

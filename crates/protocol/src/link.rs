@@ -228,6 +228,8 @@ pub enum Order {
     },
     /// Answered by `Pong` with the same number, which shows that all earlier orders have been obeyed.
     Ping(u64),
+    /// Answered by `Progress`, but only if that thread may run.
+    TellProgress(Pid),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -293,6 +295,12 @@ pub enum News {
         id: u64,
         /// A thread that is not in a call has hardly run since an access to shared memory, or has just met one.
         is_near_access: bool,
+    },
+    Progress {
+        tid: Pid,
+        cpu_ns: u64,
+        /// It waits of its own accord, and not for home.
+        is_asleep: bool,
     },
 }
 

@@ -12,4 +12,5 @@ pub mod kept_writes;
 pub mod mailbox;
 pub mod slot;
 pub mod tally;
+pub mod turn;
 mod writers;

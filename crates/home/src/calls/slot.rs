@@ -23,6 +23,7 @@ use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
 use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
+use super::turn::Turn;
 use crate::trace::call_name::WrongCall;
 use crate::trace::interrupted::{Entry, Interrupted};
 use crate::trace::saved_call::SavedCall;
@@ -55,6 +56,8 @@ pub struct Slot {
     pub told_stopped: bool,
     /// Signal deliveries in a row that left the program no further on.
     pub stuck: u32,
+    /// Set from a handler that leaves its signal unblocked until its body thread is heard of. It stays parked meanwhile.
+    pub unheard: Option<Turn>,
     /// Its signals are faster than its link, and it cannot come home. So they wait for a moment after each handler.
     pub is_paced: bool,
     pub usage_on_arrival: Usage,
@@ -124,6 +127,7 @@ impl Slot {
             known_words: KnownWords::default(),
             told_stopped: false,
             stuck: 0,
+            unheard: None,
             is_paced: false,
             usage_on_arrival: Usage::default(),
             cpu_ns: 0,
@@ -146,7 +150,9 @@ impl Slot {
     /// Its call will not be made, or not be answered.
     pub fn drop_call(&mut self) {
         (self.posted, self.waiting, self.room) = (None, None, None);
-        self.stop_awaiting_repeat();
+        if self.unheard.is_none() {
+            self.stop_awaiting_repeat();
+        }
     }
 
     /// Its body thread asks for something that is no call, so it is not going to repeat one.
@@ -170,7 +176,7 @@ impl Slot {
     pub fn stop_awaiting_repeat(&mut self) -> bool {
         let was_awaiting = self.awaits_repeat();
         if was_awaiting {
-            self.repeat = Repeat::None;
+            (self.repeat, self.unheard) = (Repeat::None, None);
         }
         was_awaiting
     }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::Process;
 use super::thread::{Thread, Threads};
 use crate::job::Job;
+use crate::trace::containers::is_first_process;
 use crate::trace::disposition::Action;
 
 /// A victim that takes longer is frozen for a move, or busy freeing its memory.
@@ -130,7 +131,7 @@ pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u
                 && Action::of(&status, *signal) == Action::Terminate
         };
         // The first process of a PID namespace survives what it has no handler for.
-        let is_mortal = status.words("NStgid").last() != Some("1");
+        let is_mortal = !is_first_process(&status);
         (1..=64).find(is_fatal).filter(|signal| is_mortal && *signal != libc::SIGKILL)
     })
 }

@@ -237,6 +237,7 @@ impl Process {
         match news {
             News::Call(call) if self.record.copies.borrow().admits(epoch) => return self.on_call(call).await,
             News::Pong { id, is_near_access } => self.ctrl_c.note_pong(id, is_near_access),
+            News::Progress { tid, cpu_ns, is_asleep } => self.on_progress(epoch, tid, cpu_ns, is_asleep),
             News::Raise { tid, signal } => self.raise_timer_signal(tid, signal)?,
             News::Title { address, title } if self.record.is_live(epoch) => self.retitle(address, &title)?,
             News::LastReadings(readings) if self.record.is_live(epoch) => self.on_last_readings(&readings),

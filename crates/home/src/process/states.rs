@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::moving::deputy::Deputy;
 use super::moving::urgency::Urgency;
+use super::serving::late_handlers::SpentHandlers;
 use super::stops::baseline::Faulting;
 use super::stops::masks::Masks;
 use super::stops::recipients::Passing;
@@ -48,6 +49,7 @@ pub struct Program {
     pub wants_tiles: bool,
     pub faulting: Option<Faulting>,
     pub masks: Masks,
+    pub spent_handlers: SpentHandlers,
     pub passing: Vec<Passing>,
     /// Those that it has called home, and waits for once it is there itself.
     pub awaited: Vec<Arc<Record>>,

@@ -26,6 +26,7 @@ pub enum Timer {
     Round,
     CpuLimit,
     Passing,
+    SpentHandlers,
     FatalSignalPoll,
     Kill,
 }
@@ -42,7 +43,7 @@ pub enum Rank {
 }
 
 /// Of the timers of one rank that are due, the first goes first.
-const TIMERS: [(Timer, Rank); 15] = [
+const TIMERS: [(Timer, Rank); 16] = [
     (Timer::CatchUp, Rank::Always),
     (Timer::BriefWake, Rank::Always),
     (Timer::CtrlC, Rank::Always),
@@ -59,6 +60,7 @@ const TIMERS: [(Timer, Rank); 15] = [
     (Timer::Replay, Rank::Idle),
     (Timer::CpuLimit, Rank::Idle),
     (Timer::Passing, Rank::Idle),
+    (Timer::SpentHandlers, Rank::Idle),
     (Timer::FatalSignalPoll, Rank::Idle),
     (Timer::Kill, Rank::Idle),
 ];
@@ -104,6 +106,7 @@ impl Process {
             Timer::Round => self.next_in_round(),
             Timer::CpuLimit => self.cpu_watch.due(),
             Timer::Passing => self.program.passing.first().map(|passing| passing.deadline),
+            Timer::SpentHandlers => self.program.spent_handlers.next_look().filter(|_| self.record.is_away()),
             Timer::FatalSignalPoll => self.next_signal_poll(),
             Timer::Kill => self.threads.values().filter_map(|thread| thread.kill.as_ref()?.next_look()).min(),
         }
@@ -129,6 +132,7 @@ impl Process {
             Timer::Round => Box::pin(self.throttle()).await?,
             Timer::CpuLimit => self.cpu_watch.check(&self.record, self.any_thread())?,
             Timer::Passing => self.finish_passing(|passing| passing.deadline <= Instant::now())?,
+            Timer::SpentHandlers => self.look_at_spent_handlers(),
             Timer::FatalSignalPoll => self.poll_for_fatal_signal(),
             Timer::Kill => self.look_at_kills()?,
         }

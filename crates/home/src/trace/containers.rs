@@ -45,6 +45,11 @@ pub fn has_own_namespace(task: &Task, kind: &'static str) -> bool {
     }
 }
 
+/// Whether the thread with this `status` file belongs to the first process of a PID namespace.
+pub fn is_first_process(status: &Fields) -> bool {
+    status.words("NStgid").last() == Some("1")
+}
+
 /// An error completes "it stays because".
 pub fn check(task: &Task, is_confined: bool) -> anyhow::Result<()> {
     if !has_own_namespace(task, "user") {

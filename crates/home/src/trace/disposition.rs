@@ -65,7 +65,7 @@ impl Disposition {
 /// What a thread's `status` file says of signals, all as of one moment.
 #[derive(Clone, Copy)]
 pub struct SignalSets {
-    pending_for_thread: u64,
+    pub pending_for_thread: u64,
     pub pending_for_process: u64,
     /// Inside a wait that has a mask of its own, that one.
     pub blocked: u64,

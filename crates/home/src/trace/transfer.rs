@@ -7,7 +7,7 @@
 
 use std::io;
 use std::mem::offset_of;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 
 use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS_splice};
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
@@ -15,6 +15,7 @@ use libc::{SYS_pwrite64, SYS_pwritev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr};
 use roam_abi::cpu::{PAGE, words_of};
 use roam_os::procfs::{self, Fields};
+use roam_os::sockets::low_water_mark;
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
 use rustix::event::{PollFd, PollFlags};
@@ -30,6 +31,8 @@ const MEMORY_DEVICES: u32 = 1;
 /// The kernel's `MAX_RW_COUNT`.
 const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
+/// Flags of a write that mean nothing to a pipe, a socket or a terminal.
+const FILE_FLAGS: i32 = libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC | libc::RWF_APPEND | libc::RWF_NOAPPEND;
 const MESSAGE_LEN: u64 = size_of::<mmsghdr>() as u64;
 
 /// An address and a length.
@@ -162,10 +165,10 @@ impl<'a> Transfer<'a> {
     }
 
     /// For the rest of a transfer. A socket raises SIGPIPE, or connects, only in a call that has sent nothing yet.
-    /// A terminal would wait for its least number of bytes all over again.
+    /// A terminal or a socket would wait for its least number of bytes all over again.
     pub fn continuing(mut self, done: u64) -> Self {
-        if let Some(read) = self.raw_read() {
-            self.args[2] = self.args[2].min(read.least_bytes.saturating_sub(done));
+        if let Some(least_bytes) = self.least_bytes() {
+            self.args[2] = self.args[2].min(least_bytes.saturating_sub(done));
         }
         if self.nr == SYS_sendto || self.nr == SYS_write && self.socket().is_some() {
             self.args[3] = (self.flags() & !libc::MSG_FASTOPEN | libc::MSG_NOSIGNAL) as u64;
@@ -266,6 +269,19 @@ impl<'a> Transfer<'a> {
         self.raw_read().is_some()
     }
 
+    /// For a read of a raw terminal or of a stream socket: with how many bytes it returns.
+    fn least_bytes(self) -> Option<u64> {
+        let of_socket = || {
+            let is_plain =
+                self.flags() & (libc::MSG_WAITALL | libc::MSG_PEEK | libc::MSG_OOB | libc::MSG_ERRQUEUE) == 0;
+            let socket =
+                (is_plain && matches!(self.nr, SYS_read | SYS_readv | SYS_recvfrom)).then(|| self.socket())??;
+            let mark = Some(low_water_mark(socket.as_fd())).filter(|mark| *mark > 1)?;
+            (sockopt::socket_type(&socket) == Ok(SocketType::STREAM) && !has_error(&socket)).then_some(mark)
+        };
+        self.raw_read().map(|read| read.least_bytes).or_else(of_socket)
+    }
+
     fn raw_read(self) -> Option<RawRead> {
         let is_terminal = |file: Statx| kind_of(file).is_char_device() && RawRead::is_terminal(&file);
         (matches!(self.nr, SYS_read | SYS_readv) && self.file().is_ok_and(is_terminal)).then_some(())?;
@@ -292,7 +308,9 @@ impl<'a> Transfer<'a> {
                 Some(vec![(start, len)])
             }
             SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev => self.vectors(start, len),
-            SYS_pwritev2 if flags as i32 == 0 => self.vectors(start, len),
+            SYS_pwritev2 if flags as i32 == 0 || flags as i32 & !FILE_FLAGS == 0 && self.may_block() => {
+                self.vectors(start, len)
+            }
             SYS_sendmsg => {
                 let [_, _, vectors, count] = self.thread.read_words(start).ok()?;
                 self.vectors(vectors, count)
@@ -357,7 +375,7 @@ impl<'a> Transfer<'a> {
                 target if target.file().is_ok_and(|file| kind_of(file).is_char_device()) => target.waits_for_all(done),
                 target => target.file().is_ok_and(|file| kind_of(file).is_file()),
             },
-            SYS_read | SYS_readv if let Some(read) = self.raw_read() => done < read.least_bytes && blocks(),
+            _ if let Some(least_bytes) = self.least_bytes() => done < least_bytes && blocks(),
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
                 let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);

@@ -253,7 +253,7 @@ impl Body {
     }
 
     async fn obey(&mut self, order: Order, child: Option<BodyHandle>) -> anyhow::Result<()> {
-        if !matches!(order, Order::Deferral(_) | Order::Ping(_)) {
+        if !matches!(order, Order::Deferral(_) | Order::Ping(_) | Order::TellProgress(_)) {
             self.give_up_legs();
         }
         match order {
@@ -274,6 +274,10 @@ impl Body {
             }
             Order::Ping(id) => {
                 self.handle.tell(News::Pong { id, is_near_access: self.is_near_access() });
+                Ok(())
+            }
+            Order::TellProgress(tid) => {
+                self.tell_progress(tid);
                 Ok(())
             }
             Order::FullSpeed => {

@@ -7,16 +7,17 @@ use roam_abi::cpu::{Registers, SignalInfo, bytes_of, frame};
 use roam_image::interrupted::EINTR;
 use roam_image::vectors::{self, ForeignFrame};
 use roam_image::{cpu_timers, script, signal_stack};
+use roam_os::procfs::Stat;
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::image::FailedFrame;
-use roam_protocol::link::{Request, Signal};
+use roam_protocol::link::{News, Request, Signal};
 use roam_protocol::marshal::Packet;
 use roam_stub::{code, vdso};
 
-use super::Body;
 use super::calls::{Then, futex};
 use super::moves::stale;
+use super::{Body, Phase};
 use crate::sandbox::{PROXY_SIGNAL, PROXY_SIGNAL_ON_SIGNAL_STACK};
 use crate::session::Waking;
 
@@ -71,6 +72,15 @@ impl Body {
         }
         self.thread(tid)?.failed_frame = failed;
         failed.map_or(Ok(()), |failed| self.ask(tid, Request::NoRoomForFrame(failed), Then::Nothing))
+    }
+
+    /// Home wants to know whether the thread has had its turn since it was given a handler.
+    pub(super) fn tell_progress(&mut self, tid: Pid) {
+        let may_run = matches!(self.phase, Phase::Running) && !self.is_suspended;
+        let Some(thread) = self.threads.get_mut(&tid).filter(|thread| may_run && !thread.job_stopped) else { return };
+        let is_blocked = || Stat::of_thread(thread.tracee().tid()).is_ok_and(|stat| stat.state == 'S');
+        let is_asleep = thread.sleep().is_some() || !thread.waits_for_runner() && is_blocked();
+        self.handle.tell(News::Progress { tid, cpu_ns: thread.usage().cpu_ns, is_asleep });
     }
 
     /// Has a parked thread stop for a signal that is pending for it.

@@ -115,12 +115,12 @@ impl Tracee {
     }
 
     /// For a stopped thread: those that are queued for it alone.
-    pub(crate) fn queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
+    pub fn queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
         (0..).map_while(|place| self.queued_signal(0, place).ok()?)
     }
 
     /// The same, and then those for its process.
-    pub(crate) fn all_queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
+    pub fn all_queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
         self.queued_signals()
             .chain((0..).map_while(|place| self.queued_signal(libc::PTRACE_PEEKSIGINFO_SHARED, place).ok()?))
     }

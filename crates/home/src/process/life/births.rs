@@ -253,6 +253,9 @@ impl Process {
         if former != tid {
             self.job.tracer.forget(former.0);
         }
+        if tid == self.pid {
+            self.leave_signals_behind(self.dropped_signals());
+        }
         // The new program inherits the mask, in which signals may be hidden.
         if let Ok(thread) = self.thread(former) {
             tracee.inherit_mask(&thread.tracee);
@@ -299,7 +302,9 @@ impl Process {
         self.threads.insert(self.pid, Thread::new(tracee, self.pid));
         self.thread(self.pid)?.used_away = used_away;
         let portals = std::mem::take(&mut self.program.portals).exec(self.pid);
+        let left_behind = self.program.masks.left_behind;
         (self.role, self.program, self.recall) = Default::default();
+        self.program.masks.left_behind = left_behind;
         self.program.portals = portals;
         self.record.spare.lock().await.take();
         self.stop_precopy();

@@ -44,9 +44,12 @@ impl Process {
         tracing::error!(pid = %self.pid, "{error:#}");
         if self.record.is_away() || error.is::<WrongCall>() && !self.record.is_lost() {
             self.lose(format!("{error:#}"));
-        } else if self.record.is_lost() {
+        }
+        if self.record.is_lost() {
             // It is about to end by SIGPWR, which needs a parked thread. The error may have left one in another stop.
             for thread in self.threads.values().filter(|thread| !thread.is_parked() && !thread.tracee.has_status()) {
+                // A call that it is entering is not made.
+                let _ = thread.tracee.registers().and_then(|it| thread.tracee.set_registers(it.outside_call()));
                 let _ = thread.tracee.resume_to_trap(0);
             }
         } else {
@@ -252,6 +255,9 @@ impl Process {
         if tid == self.pid {
             self.leave_body().await;
         }
+        self.leave_signals_behind(
+            self.threads.get(&tid).map_or(0, |thread| thread.tracee.added_signals()) & self.hidden_in(tid),
+        );
         self.job.cpus.iter().for_each(|cpus| cpus.forget(tid));
         self.job.servers.forking.borrow_mut().remove(&tid.0);
         if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {

@@ -29,6 +29,7 @@ impl Process {
             && !self.record.is_recovering()
             && !self.record.is_behind()
             && !self.ctrl_c.is_delayed()
+            && self.program.spent_handlers.is_empty()
             && !self.program.portals.are_any()
             && self.program.owed_inputs.is_empty()
             && !self.reaping.is_under_way()

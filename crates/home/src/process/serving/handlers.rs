@@ -78,10 +78,9 @@ impl Process {
         if signal != 0 && sets.action(signal) == Action::Handle {
             return self.start_handler(tid, tracee.signal_info()?, sets).await;
         }
-        tracee.lift_mask()?;
-        tracee.resume_to_trap(signal)?;
+        // The mask stays as it is. It may be that of a wait, and the program's own would put the signal back into its queue.
+        tracee.resume_to_trap(if self.has_stopped_for_merged(tid, &sets)? { 0 } else { signal })?;
         tracee.stop().await?;
-        discard(&tracee, tracee.settle_mask()? & tracee.hidden_signals()).await?;
         Ok(None)
     }
 
@@ -98,6 +97,9 @@ impl Process {
         if has(libc::SA_RESETHAND) {
             Box::pin(reset_action(&tracee, number, handler, sets)).await?;
             self.review_actions(tid)?;
+            if self.is_own_thread(tid) {
+                self.program.spent_handlers.add(tid, info, sets.disposition(number).is_pending);
+            }
         }
         if !has(SA_RESTORER) {
             let failed = FailedFrame { is_fatal: number == libc::SIGSEGV, mask: Some(to_return_to) };

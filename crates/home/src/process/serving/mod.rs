@@ -11,6 +11,7 @@ mod fscache;
 pub mod handlers;
 mod large_reads;
 mod large_writes;
+pub mod late_handlers;
 pub mod mapped_files;
 mod repeats;
 mod shared_memory;
@@ -45,6 +46,12 @@ impl Process {
     pub async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
         if matches!(&call.request, Request::Packet(packet) if packet.nr() == libc::SYS_execve as u64) {
             point("exec-asked", self.pid).await;
+        }
+        if !self.program.spent_handlers.is_empty() {
+            Box::pin(self.note_call_after_handler(&call)).await?;
+            if !self.record.is_away() {
+                return Ok(());
+            }
         }
         self.review_deputys_niceness(&call);
         self.check_owed_reads()?;
@@ -256,6 +263,10 @@ impl Process {
             libc::SYS_mmap if is_error(result) => self.note_holes(tid, pages(args[0], args[1]))?,
             _ if is_error(result) => {}
             nr if table::exact::removes_name(nr as u64) => Box::pin(self.free_removed()).await,
+            // Unless the new handler has been spent at once.
+            libc::SYS_rt_sigaction if args[1] != 0 && signals.iter().all(|it| it.info.signal() != args[0] as i32) => {
+                self.program.spent_handlers.forget(args[0] as i32)
+            }
             libc::SYS_munmap => self.forget_copies(&pages(args[0], args[1])),
             libc::SYS_shmdt => {
                 let shared = maps::list(tid.0)?.into_iter().filter(|region| region.shared);

@@ -17,7 +17,9 @@ use roam_protocol::link::Outcome;
 use roam_protocol::marshal::Packet;
 use tokio::time::Instant;
 
+use super::late_handlers::FIRST_PAUSE;
 use crate::calls::slot::Repeat;
+use crate::calls::turn::Turn;
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::trace::discard::discard;
@@ -45,6 +47,16 @@ impl Process {
         Ok(())
     }
 
+    /// Signals have gone to the body.
+    pub(super) fn await_sign_of_life(&mut self, tid: Pid, signals: u64) -> io::Result<()> {
+        let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
+        if signals & !tracee.mask()? != 0 {
+            slot.unheard = Some(Turn::default());
+            slot.repeat = Repeat::Awaited { until_ns: 0, next_look: Instant::now() + FIRST_PAUSE };
+        }
+        Ok(())
+    }
+
     /// The parked thread has asked for its old mask back. Returns true if that is answered, and it now awaits its call.
     pub async fn await_repeat(
         &mut self,
@@ -66,6 +78,7 @@ impl Process {
             }
             _ => {}
         }
+        slot.unheard = None;
         let added = tracee.added_signals();
         tracee.set_mask(mask)?;
         discard(&tracee, added ^ tracee.added_signals()).await?;
@@ -91,7 +104,9 @@ impl Process {
         let body = self.record.live().filter(|_| !self.record.is_recovering());
         let is_coming = body.is_some_and(|body| slot.waiting.is_some() || body.report.get().at_ns < *until_ns);
         let may_wait = |status: Fields| !has_urgent_signal(&status, status.number("SigBlk", 16));
-        if is_coming && Fields::of(tid.0, "status").is_ok_and(may_wait) {
+        let is_unheard = slot.unheard.is_some();
+        if (is_coming || is_unheard) && Fields::of(tid.0, "status").is_ok_and(may_wait) {
+            is_unheard.then(|| self.ask_for_progress(tid));
             return Ok(());
         }
         slot.stop_awaiting_repeat();

@@ -52,15 +52,19 @@ impl Process {
         if disposition.action != Action::Handle {
             self.close_duplicates(Affected::All);
         }
-        if self.record.is_away() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
-            return self.take_signal_home(tid, signal, CORE).await;
+        let is_merged = self.has_stopped_for_merged(tid, &sets)?;
+        if !is_merged && self.record.is_away() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
+            return match self.record.is_cut_off() {
+                true => Box::pin(self.end_without_core(tid)).await,
+                false => self.take_signal_home(tid, signal, CORE).await,
+            };
         }
-        if self.must_catch_up_at_home(tid, disposition.action)? {
+        if !is_merged && self.must_catch_up_at_home(tid, disposition.action)? {
             return self.take_signal_home(tid, signal, "it got a signal before it had started").await;
         }
         self.note_signal(tid, signal, disposition)?;
         let is_delayed = self.delay_ctrl_c(tid, signal, disposition.action)?;
-        let is_withheld = is_delayed || Bug::LostSignal.strikes(3);
+        let is_withheld = is_merged || is_delayed || Bug::LostSignal.strikes(3);
         let signal = if is_withheld { 0 } else { self.pass_to_recipient(tid, signal, disposition)? };
         let is_stopping = signal != 0 && disposition.action == Action::Stop;
         if is_stopping {
@@ -110,10 +114,12 @@ impl Process {
             self.placing.wake();
             self.record.post(Mail::Holding);
         }
+        let delivered = signals.iter().fold(0, |all, signal| all | signal_bit(signal.info.signal()));
         match result {
             Some(result) => self.finish(tid, result, signals).await?,
             None => self.send_signals(tid, signals)?,
         }
+        self.await_sign_of_life(tid, delivered)?;
         self.release(tid).await
     }
 
@@ -128,6 +134,16 @@ impl Process {
         self.order(Order::Pause);
         (self.halting, self.recall) = (true, Some(Recall { reason: reason.to_owned(), native_call: None }));
         Ok(self.thread(tid)?.park()?)
+    }
+
+    /// Its memory may be out of reach for an hour. So it gives up its core, and takes the signal again.
+    async fn end_without_core(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (thread, mut script) = (self.thread(tid)?, Script::default());
+        let (info, none) = (thread.tracee.signal_info()?, script.room(2));
+        script.call(libc::SYS_setrlimit, &[libc::RLIMIT_CORE.into(), none]);
+        thread.park()?;
+        raise(&thread.tracee, thread.group, info, script).await?;
+        self.release(tid).await
     }
 
     /// An instruction of the body's has raised a signal. The thread is parked.

@@ -84,6 +84,9 @@ impl Process {
         let children = || self.children_away(&self.record);
         let add_rusage =
             |address, away: Usage| tracee.write_words(address, &away.added_to(tracee.read_words(address)?));
+        // A wait that finds no child writes nothing.
+        let add_childs =
+            |address, child| if child == 0 { Ok(()) } else { add_rusage(address, self.child_away(Pid(child))) };
         // The kernel has just written there, so this fails only if the program has unmapped it since.
         let _ = match registers.orig_rax as i64 {
             _ if result < 0 => Ok(()),
@@ -95,10 +98,8 @@ impl Process {
                 libc::RUSAGE_THREAD => add_rusage(args[1], self.thread_away(tid)),
                 _ => add_rusage(args[1], self.process_away(self.threads[&tid].group)),
             },
-            libc::SYS_wait4 => add_rusage(args[3], self.child_away(Pid(result as i32))),
-            libc::SYS_waitid => tracee
-                .read_words::<3>(args[2])
-                .and_then(|info| add_rusage(args[4], self.child_away(Pid(info[2] as i32)))),
+            libc::SYS_wait4 => add_childs(args[3], result as i32),
+            libc::SYS_waitid => tracee.read_words(args[2]).and_then(|[_, _, child]| add_childs(args[4], child as i32)),
             libc::SYS_clock_gettime => tracee.read_words(args[1]).and_then(|[seconds, ns]| {
                 let ns = ns.saturating_add(self.clock_away_ns(tid, args[0] as i32));
                 tracee.write_words(args[1], &[seconds + ns / NS_PER_S, ns % NS_PER_S])

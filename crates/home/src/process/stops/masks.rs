@@ -20,10 +20,11 @@ use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use tokio::time::Instant;
 
+use super::recipients;
 use crate::process::Process;
 use crate::process::thread::Thread;
-use crate::trace::discard::discard;
-use crate::trace::disposition::{Action, Disposition, hideable_signals};
+use crate::trace::discard::{discard, discard_own};
+use crate::trace::disposition::{Action, Disposition, SignalSets, hideable_signals};
 use crate::trace::interrupted::{Entry, WiderMask};
 
 /// Nothing tells the keeper of a hidden signal, so it looks this often for those that cannot be left pending.
@@ -42,6 +43,8 @@ pub struct Masks {
     exposed: u64,
     /// Threads that have changed either. Each stays parked until the others have their new masks, and have discarded old signals.
     setters: Vec<Pid>,
+    /// Signals that were pending for the process only because a thread had them hidden, when that ended. Any other has to discard them.
+    pub left_behind: u64,
     next_look: Option<Instant>,
 }
 
@@ -73,6 +76,35 @@ impl Process {
     /// The signals that are hidden in this thread. A vfork child has actions of its own.
     pub fn hidden_in(&self, tid: Pid) -> u64 {
         if self.is_own_thread(tid) && self.filters.sees_masks() { self.program.masks.ignored } else { 0 }
+    }
+
+    /// The signals that natively cannot be pending for the process, since it ignores them and some thread does not block them.
+    pub fn dropped_signals(&self) -> u64 {
+        let own = self.threads.values().filter(|thread| thread.group == self.pid);
+        own.fold(self.program.masks.left_behind, |all, thread| all | thread.tracee.added_signals())
+    }
+
+    /// Takes these of them out of the process's queue, by way of a stopped thread. What that has blocked and got itself stays.
+    async fn discard_dropped(&mut self, tid: Pid, signals: u64) -> io::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        if signals == 0 || !self.is_own_thread(tid) {
+            return Ok(());
+        }
+        self.program.masks.left_behind &= !signals;
+        let (stale, mask) = (signals & SignalSets::of(&tracee)?.pending_for_process, tracee.mask()?);
+        let own: Vec<_> =
+            tracee.queued_signals().filter(|info| stale & mask & signal_bit(info.signal()) != 0).collect();
+        discard(&tracee, stale).await?;
+        let again = |info| tracee.queue_signal(self.pid.0, &recipients::marked(recipients::unmarked(info)), true);
+        own.into_iter().try_for_each(again)
+    }
+
+    /// The threads that have hidden these signals are gone.
+    pub fn leave_signals_behind(&mut self, signals: u64) {
+        if signals != 0 {
+            self.program.masks.left_behind |=
+                signals & Fields::of(self.pid.0, "status").map_or(0, |it| it.number("ShdPnd", 16));
+        }
     }
 
     /// Whether an ignored signal can wake the thread and then be taken by another. Only a stop at each call's exit shows that.
@@ -173,6 +205,7 @@ impl Process {
         if self.hidden_in(tid) == before {
             return Ok(false);
         }
+        self.discard_dropped(tid, self.dropped_signals() & before & !self.hidden_in(tid)).await?;
         for (_, thread) in self.threads.iter().filter(|(other, thread)| **other == tid || thread.is_parked()) {
             discard(&thread.tracee, thread.tracee.settle_mask()? & !thread.tracee.hidden_signals()).await?;
         }
@@ -212,7 +245,9 @@ impl Process {
         let revealed = tracee.settle_mask()? & !hidden;
         // Once the new action's `sigaction` has returned, a pending signal may be meant for it.
         let noted = std::mem::take(&mut self.thread(tid)?.stale_signals);
-        let stale = if self.program.masks.setters.is_empty() { noted & revealed } else { revealed };
+        let stale = if self.program.masks.setters.is_empty() { 0 } else { revealed };
+        discard_own(&tracee, noted & revealed).await?;
+        self.discard_dropped(tid, self.program.masks.left_behind).await?;
         discard(&tracee, stale | tracee.added_signals() & QUEUEING).await
     }
 
@@ -270,16 +305,19 @@ impl Process {
         if is_tick || disposition.is_pending && signal != libc::SIGCHLD { self.want_masks(tid) } else { Ok(()) }
     }
 
-    /// For a thread that is entering a call. Returns true if that would have taken a hidden signal, and is now made without one.
+    /// For a thread that is entering a call. Returns true if that would have found a hidden signal, and is now made without one.
     pub async fn discard_before_wait(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<bool> {
-        let thread = self.thread(tid)?;
-        let (tracee, nr) = (thread.tracee.clone(), registers.orig_rax);
-        let may_take = nr == libc::SYS_rt_sigtimedwait as u64 && thread.resumed.is_none();
-        if !may_take || tracee.pending_signals()? & tracee.added_signals() == 0 {
+        if !matches!(registers.orig_rax as i64, libc::SYS_rt_sigtimedwait | libc::SYS_rt_sigpending) {
+            return Ok(false);
+        }
+        let (dropped, thread) = (self.dropped_signals(), self.thread(tid)?);
+        let tracee = thread.tracee.clone();
+        if thread.resumed.is_some() || tracee.pending_signals()? & dropped == 0 {
             return Ok(false);
         }
         thread.park_before_call()?;
         discard(&tracee, tracee.added_signals()).await?;
+        self.discard_dropped(tid, dropped).await?;
         self.release(tid).await.map(|()| true)
     }
 

@@ -36,9 +36,9 @@ use crate::process::Process;
 use crate::process::kills::{has_untaken_signal, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
 use crate::process::thread::{State, Thread};
-use crate::trace::details;
-use crate::trace::disposition::{Action, Disposition};
+use crate::trace::disposition::{Action, Disposition, SignalSets};
 use crate::trace::interrupted::Entry;
+use crate::trace::{containers, details};
 
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
@@ -124,6 +124,9 @@ impl Process {
                     return Ok(());
                 } else if self.is_followed_for_masks(tid) {
                     let registers = self.thread(tid)?.tracee.registers()?;
+                    if Box::pin(self.discard_before_wait(tid, registers)).await? {
+                        return Ok(());
+                    }
                     self.show_own_mask(tid, registers.orig_rax, &registers.args())?;
                 }
                 self.proceed(tid, 0)
@@ -159,8 +162,12 @@ impl Process {
         if !is_asleep && !thread.is_in_call() {
             thread.kept_file = None;
         }
-        let disposition = Disposition::of(&tracee, signal)?;
-        if self.put_aside(tid, disposition.action, is_asleep)? {
+        let sets = SignalSets::of(&tracee)?;
+        let disposition = sets.disposition(signal);
+        if disposition.action == Action::Handle {
+            self.program.spent_handlers.forget(signal);
+        }
+        if self.has_stopped_for_merged(tid, &sets)? || self.put_aside(tid, disposition.action, is_asleep)? {
             if is_asleep {
                 tracee.interrupt()?;
             }
@@ -169,6 +176,15 @@ impl Process {
         // Not before, since a signal that was put aside has only now got its details back.
         disguise_cpu_timer(&tracee, signal)?;
         self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
+        // Linux spares the first process of a container these two, but for a fault and a stop from outside. If that is traced, it is
+        // the other way round for a fault, and for a SIGSTOP from inside.
+        let is_first = matches!(disposition.action, Action::DumpCore | Action::Stop)
+            && containers::is_first_process(&tracee.status()?);
+        let signal = match is_first.then(|| tracee.signal_info()).transpose()? {
+            Some(info) if info.is_fault() => return Ok(self.job.tracer.let_crash(&tracee, info)?),
+            Some(info) if signal == libc::SIGSTOP && info.sender() != 0 => 0,
+            _ => signal,
+        };
         if disposition.action == Action::DumpCore {
             return Ok(tracee.resume_to_dump_core(signal)?);
         }
@@ -224,7 +240,8 @@ impl Process {
     fn must_trap(&self, tid: Pid) -> bool {
         let is_recipient = self.program.passing.iter().any(|passing| passing.to == tid);
         let is_wanted = |thread: &Thread| thread.lent_to.is_some() || !thread.tracee.is_mask_settled();
-        let is_wanted = self.threads.get(&tid).is_some_and(is_wanted);
+        let is_wanted = self.threads.get(&tid).is_some_and(is_wanted)
+            || self.program.masks.left_behind != 0 && self.is_own_thread(tid);
         self.halting || self.lacks_filter(tid) || is_wanted || is_recipient || self.catch_up.keeps_parked(tid)
     }
 

@@ -86,6 +86,9 @@ impl Process {
             // A signal that has to be taken at home stays pending.
             *turns.entry(tid).or_default() += if self.recall.is_some() { MOST_AT_ONCE } else { 1 };
         }
+        if self.role.is_native() {
+            self.threads.tids().into_iter().try_for_each(|tid| self.review_spent_handlers(tid))?;
+        }
         Ok(())
     }
 
@@ -93,7 +96,8 @@ impl Process {
     fn next_signalled(&self, turns: &BTreeMap<Pid, usize>) -> Option<Pid> {
         let has_turn = |tid: &Pid| turns.get(tid).is_none_or(|taken| *taken < MOST_AT_ONCE);
         self.threads.iter().filter(|(tid, _)| has_turn(tid)).find_map(|(tid, thread)| {
-            let (due, status) = thread.due_signals()?;
+            let (due, status) =
+                thread.due_signals().filter(|_| thread.slot.as_ref().is_none_or(|slot| slot.unheard.is_none()))?;
             (due & !ignored_signals(&status) != 0).then_some(*tid)
         })
     }
@@ -135,6 +139,12 @@ impl Process {
             Box::pin(self.add_filters(tid)).await?;
             self.review_actions(tid)?;
             self.settle_mask(tid).await?;
+        }
+        if self.role.is_native() {
+            self.review_spent_handlers(tid)?;
+            if !self.program.spent_handlers.is_empty() {
+                Box::pin(self.release_spent_handlers(tid)).await?;
+            }
         }
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         if thread.tracee.is_job_stopped() {

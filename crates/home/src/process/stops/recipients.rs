@@ -143,12 +143,16 @@ pub fn raise_sigpipe(thread: &Tracee, group: Pid) -> io::Result<()> {
 /// Gives a signal that has been passed on its true details back. The thread has stopped for it.
 pub fn restore_details(thread: &Tracee) -> io::Result<()> {
     let info = thread.signal_info()?;
+    if unmarked(info) == info { Ok(()) } else { thread.set_signal_info(unmarked(info)) }
+}
+
+/// The reverse of `marked`.
+pub fn unmarked(info: SignalInfo) -> SignalInfo {
     if info.errno() & !0xff != *MARK {
-        return Ok(());
+        return info;
     }
     let is_replaced = info.errno() as u8 != info.code() as u8;
-    let code = if is_replaced { (info.errno() as u8).into() } else { info.code() };
-    thread.set_signal_info(info.with(code, 0))
+    info.with(if is_replaced { (info.errno() as u8).into() } else { info.code() }, 0)
 }
 
 fn tells_of_end(info: &SignalInfo) -> bool {
