@@ -12,5 +12,12 @@ It failed 4 runs of 4. The same program is right without roam, and under roam at
 ## Cause
 By reading: `CpuWatch::check` (`home/src/process/cpu_limit.rs`) sends SIGXCPU by the whole CPU time, and leaves the soft limit as it is. So home's kernel reaches that limit too, a little later.
 
-## State
-Open. `tests/cases/cpu-limit-warns-twice` shows it, and is expected to fail.
+## Fix
+At its stop, a SIGXCPU of home's kernel is dropped if the keeper has warned of that second already.
+The first attempt raised the soft limit with each warning, as Linux does. That needs `CAP_SYS_RESOURCE`, which root may lack, and failed with EPERM in a container.
+
+## Test
+`tests/cases/cpu-limit-warns-twice`.
+
+## Cost, and what is left
+The soft limit that a program reads does not rise with the keeper's warnings. One that takes SIGXCPU by `sigwait` or a signalfd makes no stop, and can still get it twice.

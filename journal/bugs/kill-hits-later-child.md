@@ -8,8 +8,12 @@ A launcher blocks SIGUSR1 and looks for it with `sigpending`. The command that i
 ## Cause
 `Broadcast::pass_on_to` (`home/src/record/broadcast.rs`) takes a fork to have crossed the signal if the parent still has that pending, for 10 s. A parent that blocks it has it pending for as long as it likes.
 
-## Not fixed
-It is open. A fork that begins after the signal was sent should count only if the parent has blocked it just for that fork, as `posix_spawn` does.
+## Fix
+If the forking thread blocks the pending signal, the child's fate waits until the parent takes it. The child then gets it if it ends the parent, or if the fork came within a quarter of a second of `roam kill`.
+Never passing on a blocked signal would let the children of shells and `posix_spawn` escape, since those block it for each fork.
 
 ## Test
-`tests/cases/kill-hits-later-child`, which is expected to fail.
+`tests/cases/kill-hits-later-child`.
+
+## Cost, and what is left
+Such a child runs until its parent has unblocked the signal.

@@ -11,5 +11,11 @@ It failed 4 runs of 4. The same program is right without roam, and under roam at
 ## Cause
 By reading: `CpuWatch` belongs to a `Process`, and looks only at its leader's limit and its record's time. A vfork child is one of its threads until the exec.
 
-## State
-Open. `tests/cases/vfork-outruns-cpu-limit` shows it, and is expected to fail.
+## Fix
+At each look at a guest's limits, the keeper also reads those of its vfork children. For one that has a limit, it asks the host for its CPU time.
+
+## Test
+`tests/cases/vfork-outruns-cpu-limit`.
+
+## Cost, and what is left
+The first look can come 2 s after the child has set its limit.

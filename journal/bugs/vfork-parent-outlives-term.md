@@ -8,8 +8,11 @@ A launcher got SIGTERM while its vfork child waited for input. Natively it ends 
 ## Cause
 Linux does not turn a traced process's fatal signal into SIGKILL, so it does not end the killable wait of a `vfork`. Away, the deputy thread is parked while it has `lent_to`. `find_stuck_threads` looks only if a server or a disk may hang, and `on_stuck` (`home/src/process/life/hangs.rs`) leaves such a parent out. `next_signal_poll` (`moving/urgency.rs`) looks only at one that is cut off or recovering.
 
-## Not fixed
-It is open. The keeper would have to look for a fatal signal while a vfork lasts, and end the parent alone: `end_by_signal` now takes the child with it.
+## Fix
+While a `vfork` lasts, the keeper looks for a fatal signal four times a second. A deputy is then dealt it. At home only SIGKILL ends the wait, so that is sent, and the process's parent is shown the true status, as for a hung file server.
 
 ## Test
-`tests/cases/vfork-parent-outlives-term`, which is expected to fail.
+`tests/cases/vfork-parent-outlives-term`.
+
+## Cost, and what is left
+At home, a process whose parent is outside the job cannot be given its true status, and still waits (`tests/cases/vfork-first-outlives-term`). Linux cannot detach from a thread that is not stopped. A signal that dumps core waits too.

@@ -12,5 +12,11 @@ It failed 4 runs of 4. The same program is right without roam, and under roam at
 ## Cause
 By reading: the sender's `tgkill` is answered as soon as its deputy thread has made it, perhaps by a link thread. The keeper may not yet have seen the other deputy thread stop for the signal. A private futex never goes home, so nothing else orders the two.
 
-## State
-Open. `tests/cases/wake-overtakes-signal` shows it, and is expected to fail.
+## Fix
+In a process with threads, the process's task answers a `tgkill`, and first waits for the other deputy thread to stop for the signal (`serving/sibling_signals.rs`). The host obeys in the order in which home sends.
+
+## Test
+`tests/cases/wake-overtakes-signal`.
+
+## Cost, and what is left
+Such a call takes as long as that stop. A sibling that the keeper has parked is not waited for.

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (data, rare): A write through an inherited `/proc/PID/mem` is lost if the writer is an orphan or a distant descendant of the guest.
 // A process opens its memory, leaves the descriptor to an orphan, and closes its own. The orphan's writes reach it.
 // $ roam run --shuffle 50
 #include "../check.h"

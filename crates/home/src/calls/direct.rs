@@ -387,6 +387,7 @@ impl Loan {
             _ if result < 0 => false,
             _ if roam_abi::opens::is_open(nr) => true,
             libc::SYS_pidfd_getfd => true,
+            _ if self.threads.len() > 1 && signalled_thread(packet).is_some() => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),
             libc::SYS_recvmmsg => true,
@@ -452,4 +453,15 @@ impl LentThread {
     pub fn written(&self) -> Usage {
         Usage { writes: self.writes, written_bytes: self.written_bytes, ..Usage::default() }
     }
+}
+
+/// The thread to which the call sends a signal, and that signal.
+pub fn signalled_thread(packet: &Packet) -> Option<(Pid, i32)> {
+    let [first, second, third, ..] = packet.args().map(|arg| arg as i32);
+    let sent = match packet.nr() as i64 {
+        libc::SYS_tkill => (Pid(first), second),
+        libc::SYS_tgkill | libc::SYS_rt_tgsigqueueinfo => (Pid(second), third),
+        _ => return None,
+    };
+    (sent.1 != 0).then_some(sent)
 }

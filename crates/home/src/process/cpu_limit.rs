@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use roam_os::procfs;
+use roam_os::procfs::{self, Limit};
 use roam_os::tracee::Tracee;
 use tokio::time::Instant;
 
@@ -18,8 +18,9 @@ const OUTSIDE_CHECK: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct CpuWatch {
     due: Option<Instant>,
-    /// The whole seconds at which it last got SIGXCPU.
+    /// The whole seconds at which it, and its latest vfork child, last got SIGXCPU from the keeper.
     warned_s: Option<u64>,
+    warned_child: Option<(i32, u64)>,
     /// The soft limits on memory, as they were at the last look.
     on_memory: Option<[u64; 3]>,
 }
@@ -48,12 +49,31 @@ impl CpuWatch {
         if !record.is_moving() && self.on_memory.replace(now).is_some_and(|before| before != now) && record.is_away() {
             record.post(Mail::Limited);
         }
-        let used_s = record.cpu_ns() / NS_PER_S;
-        if used_s >= limit.hard {
-            thread.signal_process(libc::SIGKILL)?;
-        } else if used_s >= limit.soft && self.warned_s.replace(used_s) != Some(used_s) {
-            thread.signal_process(libc::SIGXCPU)?;
-        }
-        Ok(())
+        enforce(&thread, limit, record.cpu_ns(), |used_s| self.warned_s.replace(used_s) != Some(used_s))
     }
+
+    pub fn check_vfork_child(&mut self, child: &Tracee, limit: Limit, used_ns: u64) -> io::Result<()> {
+        self.due = Some(Instant::now() + CPU_CHECK);
+        let warning = |used_s| (child.tid(), used_s);
+        enforce(child, limit, used_ns, |used_s| self.warned_child.replace(warning(used_s)) != Some(warning(used_s)))
+    }
+
+    /// Whether the thread has stopped for a SIGXCPU of home's kernel, for a second of which the keeper has warned it already.
+    /// The kernel raises the soft limit by one with each of its own.
+    pub fn is_repeat(&self, thread: &Tracee, signal: i32) -> io::Result<bool> {
+        let Some(warned_s) = self.warned_s.filter(|_| signal == libc::SIGXCPU) else { return Ok(false) };
+        let is_warned = |[limit]: [Limit; 1]| limit.soft <= warned_s + 1;
+        Ok(thread.signal_info()?.code() == libc::SI_KERNEL
+            && procfs::limits(thread.tid(), [libc::RLIMIT_CPU]).is_ok_and(is_warned))
+    }
+}
+
+fn enforce(thread: &Tracee, limit: Limit, used_ns: u64, is_new: impl FnOnce(u64) -> bool) -> io::Result<()> {
+    let used_s = used_ns / NS_PER_S;
+    if used_s >= limit.hard {
+        thread.signal_process(libc::SIGKILL)?;
+    } else if used_s >= limit.soft && is_new(used_s) {
+        thread.signal_process(libc::SIGXCPU)?;
+    }
+    Ok(())
 }

@@ -105,11 +105,11 @@ impl Role {
 
 impl Program {
     /// What a child of the process starts with.
-    pub fn fork(&mut self, parent: Pid) -> Self {
+    pub fn fork(&mut self, parent: Pid, child: Pid) -> Self {
         Self {
             family: self.family.fork(),
             views: self.views.clone(),
-            portals: self.portals.fork(parent),
+            portals: self.portals.fork(parent, child),
             wants_tiles: self.wants_tiles,
             faulting: self.faulting,
             ..Self::default()

@@ -130,7 +130,10 @@ impl Process {
             Timer::Image => Box::pin(self.consider_image()).await?,
             Timer::Replay => self.look_at_replay(),
             Timer::Round => Box::pin(self.throttle()).await?,
-            Timer::CpuLimit => self.cpu_watch.check(&self.record, self.any_thread())?,
+            Timer::CpuLimit => {
+                self.cpu_watch.check(&self.record, self.any_thread())?;
+                Box::pin(self.limit_vfork_children()).await?
+            }
             Timer::Passing => self.finish_passing(|passing| passing.deadline <= Instant::now())?,
             Timer::SpentHandlers => self.look_at_spent_handlers(),
             Timer::FatalSignalPoll => self.poll_for_fatal_signal(),

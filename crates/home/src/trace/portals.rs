@@ -3,7 +3,7 @@
 //! In a deputy they lead to the wrong memory. But one that nobody uses does nothing, so a process may leave while its portals
 //! are idle, and comes home before it uses one or gives it to another. It stays while another may have one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use roam_abi::shape::Arg;
 use roam_abi::table;
 use roam_image::memory::overlaps;
+use roam_os::locked::Locked;
 use roam_os::maps::Region;
 use roam_os::procfs::{self, Fields};
 use roam_os::task::Task;
@@ -28,15 +29,18 @@ pub const BUSY_RING: &str = "it uses an io_uring, through which the kernel may r
 /// CQSIZE, CLAMP; SUBMIT_ALL, COOP_TASKRUN, TASKRUN_FLAG; SINGLE_ISSUER, DEFER_TASKRUN; and NO_SQARRAY.
 const PLAIN_FLAGS: u64 = 0b1111 << 1 | 0b111 << 7 | 0b11 << 12 | 1 << 16;
 const MOST_RINGS: usize = 64;
-/// How many descendants are searched at a departure, and how many descriptors of each.
-const SEARCHED: (usize, usize) = (16, 64);
+/// The descriptors of its heirs that are searched at a departure, which takes about half a second. With more, a process stays.
+const MOST_SEARCHED: usize = 1 << 16;
+
+type Heirs = Locked<Vec<Weak<Pid>>>;
 
 #[derive(Default)]
 pub struct Portals {
-    /// Each descendant that may have inherited its portals has a weak reference to this, whoever its parent has become.
-    heirs: Arc<()>,
-    /// Those whose heir it is.
-    ancestors: Vec<(Pid, Weak<()>)>,
+    /// The descendants that may have inherited its portals, whoever their parents have become.
+    heirs: Arc<Heirs>,
+    /// Those whose heir it is, and what they know it by.
+    ancestors: Vec<(Pid, Weak<Heirs>)>,
+    name: Option<Arc<Pid>>,
     /// The rings that it has made, by inode, each with how many of its requests are known to complete exactly once.
     rings: BTreeMap<u64, u32>,
     /// As of its last departure: their descriptors, and where the rings are mapped.
@@ -58,22 +62,16 @@ fn is_ring(tid: Pid, descriptor: i32) -> bool {
     Task::of(tid.0).and_then(|task| task.read_link(&format!("fd/{descriptor}"))).is_ok_and(|it| it.as_os_str() == RING)
 }
 
-fn children(Pid(pid): Pid) -> Vec<Pid> {
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists: String = threads
-        .filter_map(|it| procfs::read(pid, &format!("task/{}/children", it.file_name().display())).ok())
-        .collect();
-    lists.split_whitespace().filter_map(|word| word.parse().ok()).map(Pid).collect()
-}
-
-/// Whether one of the nearest descendants has the process's memory open. Nothing else shows that, once it has closed its own descriptor.
-fn is_open_in_descendant(pid: Pid) -> bool {
-    let mut unseen = VecDeque::from(children(pid));
-    let descendants = std::iter::from_fn(|| unseen.pop_front().inspect(|next| unseen.extend(children(*next))));
-    descendants.take(SEARCHED.0).any(|other| {
-        let numbers = Task::of(other.0).and_then(|task| task.descriptors());
-        numbers.is_ok_and(|all| all.take(SEARCHED.1).any(|number| memory_behind(other, number) == Some(pid)))
-    })
+/// Whether one of them has the process's memory open. Nothing else shows that, once it has closed its own descriptor.
+fn is_open_in(heirs: &[Pid], pid: Pid) -> anyhow::Result<bool> {
+    let numbers = |heir: Pid| Task::of(heir.0).and_then(|task| task.descriptors()).into_iter().flatten();
+    let all = heirs.iter().flat_map(|heir| numbers(*heir).map(|number| (*heir, number)));
+    let all = Vec::from_iter(all.take(MOST_SEARCHED + 1));
+    ensure!(
+        all.len() <= MOST_SEARCHED,
+        "its descendants have too many descriptors to tell whether one reaches its memory"
+    );
+    Ok(all.into_iter().any(|(heir, number)| memory_behind(heir, number) == Some(pid)))
 }
 
 /// A ring as its fdinfo shows it.
@@ -103,12 +101,19 @@ impl Ring {
 }
 
 impl Portals {
-    /// Those of a child of this process, which has this ID.
-    pub fn fork(&self, pid: Pid) -> Self {
+    /// Those of a child of this process, whose ID is `pid`.
+    pub fn fork(&self, pid: Pid, child: Pid) -> Self {
         let living = self.ancestors.iter().filter(|(_, heirs)| heirs.strong_count() > 0).cloned();
+        let (ancestors, name) = (Vec::from_iter(living.chain([(pid, Arc::downgrade(&self.heirs))])), Arc::new(child));
+        for heirs in ancestors.iter().filter_map(|(_, heirs)| heirs.upgrade()) {
+            let mut heirs = heirs.borrow_mut();
+            heirs.retain(|heir| heir.strong_count() > 0);
+            heirs.push(Arc::downgrade(&name));
+        }
         Self {
-            heirs: Arc::new(()),
-            ancestors: living.chain([(pid, Arc::downgrade(&self.heirs))]).collect(),
+            heirs: Arc::default(),
+            ancestors,
+            name: Some(name),
             rings: self.rings.clone(),
             descriptors: self.descriptors.clone(),
             queues: self.queues.clone(),
@@ -121,7 +126,7 @@ impl Portals {
         let is_one = |number| memory_behind(pid, number).is_some() || is_ring(pid, number);
         let has_none = || Task::of(pid.0).and_then(|task| task.descriptors()).is_ok_and(|mut all| !all.any(is_one));
         let is_free = (self.are_any() || !self.rings.is_empty()) && has_none();
-        Self { ancestors: if is_free { Vec::new() } else { self.ancestors }, ..Self::default() }
+        if is_free { Self::default() } else { Self { ancestors: self.ancestors, name: self.name, ..Self::default() } }
     }
 
     /// The processes whose memory a descriptor of this one may reach. Nothing shows who has made a ring.
@@ -163,8 +168,9 @@ impl Portals {
         }
         let queues = || regions.iter().filter(|region| region.name == RING);
         ensure!(idle == self.rings && queues().all(|region| idle.contains_key(&region.inode)), BUSY_RING);
+        let heirs = Vec::from_iter(self.heirs.borrow().iter().filter_map(|heir| Some(*heir.upgrade()?)));
         ensure!(
-            Arc::weak_count(&self.heirs) == 0 || descriptors.is_empty() && !is_open_in_descendant(pid),
+            heirs.is_empty() || descriptors.is_empty() && !is_open_in(&heirs, pid)?,
             "it has an io_uring or its own memory open, which it may share with a process that it has started"
         );
         (self.descriptors, self.queues) = (descriptors, queues().map(|region| region.range.clone()).collect());

@@ -1,6 +1,6 @@
 //! Home's clocks on this host: kept by the runner, and published in a page that every body's stub reads.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Release;
@@ -10,6 +10,7 @@ use roam_faults::Bug;
 use roam_os::clock::now_ns;
 use roam_os::shared::SharedWords;
 use roam_protocol::clock::{HomeClock, Stamp};
+use roam_protocol::lease::RENEWAL_NS;
 use roam_stub::layout::{LINE, tape};
 
 pub struct Clock {
@@ -17,6 +18,8 @@ pub struct Clock {
     page: SharedWords,
     /// Where in it the clocks begin.
     first_line: u64,
+    /// Home's monotonic clock in its latest stamp.
+    stamped_ns: Cell<u64>,
 }
 
 impl Clock {
@@ -24,7 +27,12 @@ impl Clock {
     pub fn new(are_free: bool) -> io::Result<(Self, OwnedFd)> {
         let (page, descriptor) = SharedWords::published(PAGE as usize)?;
         Ok((
-            Self { home: RefCell::default(), page, first_line: if are_free { 0 } else { tape::FIRST_LINE } },
+            Self {
+                home: RefCell::default(),
+                stamped_ns: Cell::new(0),
+                page,
+                first_line: if are_free { 0 } else { tape::FIRST_LINE },
+            },
             descriptor,
         ))
     }
@@ -35,6 +43,7 @@ impl Clock {
             *home = HomeClock::default();
         }
         home.observe(stamp, host_ns());
+        self.stamped_ns.set(stamp.reading_ns(libc::CLOCK_MONOTONIC));
         self.publish(&home);
     }
 
@@ -74,6 +83,11 @@ impl Clock {
     pub fn is_second_in_doubt(&self) -> bool {
         let second = |clock| self.read_ns(clock).map(|ns| ns / 1_000_000_000);
         second(libc::CLOCK_REALTIME_COARSE) < second(libc::CLOCK_REALTIME)
+    }
+
+    /// Whether a renewal of the lease is overdue, so that signals may be held up on their way too.
+    pub fn is_home_late(&self) -> bool {
+        self.read_ns(libc::CLOCK_MONOTONIC) > Some(self.stamped_ns.get().saturating_add(2 * RENEWAL_NS))
     }
 
     pub fn read_cycles(&self) -> u64 {

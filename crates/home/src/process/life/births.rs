@@ -136,7 +136,7 @@ impl Process {
             pass_on(&tracee);
             tracee.inherit_mask(&forker);
             if flags & THREAD == 0 {
-                self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
+                self.job.broadcast.pass_on_to(child, Some(parent), &self.job.tracer);
                 self.record.facts.borrow_mut().vfork_children.insert(child);
                 self.child_ends.expect_death_of(&tracee, forker, withheld);
             } else {
@@ -152,7 +152,7 @@ impl Process {
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         pass_on(&process.thread(child)?.tracee);
         process.thread(child)?.tracee.inherit_mask(&forker);
-        self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
+        self.job.broadcast.pass_on_to(child, Some(parent), &self.job.tracer);
         self.child_ends.expect_death_of(&process.thread(child)?.tracee, forker, withheld);
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters.inherited());
@@ -160,7 +160,7 @@ impl Process {
         process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
         process.record.inherit_invocation(&self.record);
-        process.program = self.program.fork(self.pid);
+        process.program = self.program.fork(self.pid, child);
         Ok(Some(process))
     }
 
@@ -278,7 +278,7 @@ impl Process {
         process.record.add_used_away(Usage { writes: 0, written_bytes: 0, ..used_away });
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters);
-        process.program.portals = self.program.portals.fork(self.pid);
+        process.program.portals = self.program.portals.fork(self.pid, tid);
         if let Err(error) = process.begin_program(tracee, used_away).await {
             process.fail(&error);
         }

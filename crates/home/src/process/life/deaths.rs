@@ -90,6 +90,7 @@ impl Process {
     /// Returns when the victim has ended. A wait that no signal ends, as for a frozen disk, may take any time.
     pub async fn end_by_signal(&mut self, FatalSignal(victim, signal): FatalSignal) -> anyhow::Result<()> {
         point("killing", self.pid).await;
+        self.job.broadcast.note_taken(victim, signal, || true, &self.job.tracer);
         self.threads.values().for_each(|thread| thread.tracee.set_shielded(false));
         let (mut last_runs, mut is_user_told) = (HashMap::new(), false);
         // A vfork child outlives its parent, unless their body is gone.

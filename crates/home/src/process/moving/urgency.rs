@@ -11,6 +11,7 @@ use anyhow::{bail, ensure};
 use roam_abi::cpu::signal_bit;
 use roam_image::precopy::FULL_SPEED;
 use roam_os::procfs::Fields;
+use roam_protocol::Pid;
 use roam_protocol::link::{News, Order};
 use tokio::time::Instant;
 
@@ -132,10 +133,12 @@ impl Process {
 
     /// When to do that next for a process that is replayed or cut off, whose body makes no call until that is over, or that has to
     /// ask for the rest of a transfer.
+    /// Nor does a signal end the wait of a traced parent of `vfork`.
     pub fn next_signal_poll(&self) -> Option<Instant> {
         let mut saved_calls = self.threads.values().filter_map(|thread| thread.slot.as_ref()?.saved_call.as_ref());
         let is_mute = self.record.is_recovering() || self.record.is_cut_off();
         let is_needed = is_mute && self.threads.values().any(|thread| thread.is_parked())
+            || self.threads.has_vfork_child(self.pid)
             || saved_calls.any(|call| call.interrupted.done > 0);
         is_needed.then(|| self.past_moves.urgency.next_poll.unwrap_or_else(Instant::now))
     }
@@ -143,6 +146,28 @@ impl Process {
     pub fn poll_for_fatal_signal(&mut self) {
         self.past_moves.urgency.next_poll = Some(Instant::now() + SIGNAL_POLL);
         let _ = self.check_for_fatal_signal();
+        if self.role.is_native() {
+            self.end_vfork_for_signal();
+        }
+    }
+
+    /// Only SIGKILL ends that wait at home. It is sent once the process's parent is ready to be shown the true status.
+    fn end_vfork_for_signal(&self) {
+        let fatal = self.pending_signals().fatal;
+        let signal = fatal.trailing_zeros() as i32 + 1;
+        let waits = |tid: &Pid| {
+            Fields::of(tid.0, "status").is_ok_and(|status| {
+                // The first process of a PID namespace survives what it has no handler for.
+                status.all("State").next() == Some("D") && status.words("NStgid").last() != Some("1")
+            })
+        };
+        if fatal != 0
+            && self.threads.keys().filter(|tid| self.is_own_thread(**tid)).all(waits)
+            && self.prepare_parent(self.pid, signal)
+        {
+            self.job.broadcast.note_taken(self.pid, signal, || true, &self.job.tracer);
+            self.job.tracer.signal_process(self.pid.0, libc::SIGKILL);
+        }
     }
 
     fn pending_signals(&self) -> Pending {

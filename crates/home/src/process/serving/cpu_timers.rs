@@ -3,13 +3,30 @@
 use std::io;
 
 use roam_image::cpu_timers::SIGNALS;
+use roam_os::procfs;
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Outcome};
+use roam_protocol::views::View;
 
 use crate::process::Process;
 use crate::record::Mail;
 
 impl Process {
+    /// Holds those on a host to their own limits on CPU time. They have no record yet.
+    pub async fn limit_vfork_children(&mut self) -> std::io::Result<()> {
+        let children = self.record.facts.borrow().vfork_children.clone();
+        for child in children {
+            let Some(thread) = self.threads.get(&child).map(|thread| thread.tracee.clone()) else { continue };
+            if procfs::limits(child.0, [libc::RLIMIT_CPU]).is_ok_and(|[limit]| limit.soft != u64::MAX)
+                && let Ok(Some(sample)) = self.look(&self.record, child, View::Stat).await
+                && let Ok([limit]) = procfs::limits(child.0, [libc::RLIMIT_CPU])
+            {
+                self.cpu_watch.check_vfork_child(&thread, limit, sample.thread.cpu_ns)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The signal is the whole process's. It is sent by way of the thread that ran, which Linux then prefers.
     pub fn raise_timer_signal(&mut self, tid: Pid, signal: i32) -> io::Result<()> {
         if !SIGNALS.contains(&signal) {

@@ -15,6 +15,7 @@ pub mod late_handlers;
 pub mod mapped_files;
 mod repeats;
 mod shared_memory;
+mod sibling_signals;
 pub mod signals;
 
 use crate::calls::duplicate::Affected;
@@ -216,7 +217,7 @@ impl Process {
     }
 
     pub async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
-        if self.sends_ctrl_c_first(tid, result)? {
+        if self.sends_ctrl_c_first(tid, result)? || !self.pass_on_sent_signal(tid, result).await? {
             return Ok(());
         }
         self.threads.slot(tid)?.mailbox.clear();

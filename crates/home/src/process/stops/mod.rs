@@ -43,6 +43,13 @@ use crate::trace::{containers, details};
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
+        if let (Status::Signal(signal), Some(thread)) = (status, self.threads.get(&tid)) {
+            let is_fatal = || {
+                Disposition::of(&thread.tracee, signal)
+                    .is_ok_and(|it| matches!(it.action, Action::Terminate | Action::DumpCore))
+            };
+            self.job.broadcast.note_taken(thread.group, signal, is_fatal, &self.job.tracer);
+        }
         if self.role.is_native() {
             self.take_niceness_back();
         }
@@ -167,7 +174,10 @@ impl Process {
         if disposition.action == Action::Handle {
             self.program.spent_handlers.forget(signal);
         }
-        if self.has_stopped_for_merged(tid, &sets)? || self.put_aside(tid, disposition.action, is_asleep)? {
+        if self.has_stopped_for_merged(tid, &sets)?
+            || self.cpu_watch.is_repeat(&tracee, signal)?
+            || self.put_aside(tid, disposition.action, is_asleep)?
+        {
             if is_asleep {
                 tracee.interrupt()?;
             }

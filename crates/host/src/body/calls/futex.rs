@@ -2,6 +2,8 @@
 //!
 //! The thread makes the call from the stub instead, with a timeout of the runner's. It only ever wakes early, and then
 //! waits again. That would fail if its word had changed without a wake-up, so a long wait has no timeout, and the runner ends it.
+//!
+//! No wait times out while home is late, since an alarm that was due earlier may be on its way.
 
 use std::collections::HashSet;
 use std::io;
@@ -31,6 +33,8 @@ const WALL_WATCH_NS: u64 = NS_PER_S;
 const SHORT_NS: u64 = NS_PER_S;
 /// Keeps the runner from spinning while home's clock stands still just before a deadline.
 const LEAST_LOOK_NS: u64 = 100_000;
+/// How often a wait that is over looks whether home is heard again.
+const HOME_WATCH_NS: u64 = NS_PER_S / 20;
 const TIMEOUT: usize = 3;
 
 /// A thread that is waiting from the stub.
@@ -42,6 +46,8 @@ pub struct Waiting {
     deadline: Option<(i32, u64)>,
     /// Set for a long wait: when the runner next looks at that clock.
     look_ns: Option<u64>,
+    /// Its deadline has passed while home was late, so a signal still ends it.
+    is_put_off: bool,
     /// The address of the timeout that the host's kernel is given.
     host_timeout: u64,
     /// Stands for its timeout in the log.
@@ -73,7 +79,11 @@ impl Waiting {
             rip if rip == code::called() => stopped.result(),
             _ => stopped.r12 as i64,
         };
-        let is_early = || self.deadline.is_some_and(|(id, deadline_ns)| clock.read_ns(id) < Some(deadline_ns));
+        let is_early = || {
+            self.deadline.is_some_and(|(id, deadline_ns)| {
+                clock.read_ns(id) < Some(deadline_ns) || self.is_put_off || awaits_home(clock, &self.registers.args())
+            })
+        };
         if self.look_ns.is_some() && is_restart(result) && !is_early() {
             return self.registers.after_call(-i64::from(libc::ETIMEDOUT));
         } else if result == EINTR || is_restart(result) || result == -i64::from(libc::ETIMEDOUT) && is_early() {
@@ -129,7 +139,8 @@ impl Body {
             }
         });
         let (left_ns, mut look_ns) = (deadline.map_or(0, |deadline| left_ns(clock, deadline)), None);
-        if left_ns > SHORT_NS && matches!(command(&args), FUTEX_WAIT | FUTEX_WAIT_BITSET) {
+        let is_put_off = deadline.is_some() && awaits_home(clock, &args);
+        if is_put_off || left_ns > SHORT_NS && matches!(command(&args), FUTEX_WAIT | FUTEX_WAIT_BITSET) {
             (args[TIMEOUT], look_ns) = (0, Some(self.plan_look(left_ns)?));
         } else if let Some((id, _)) = deadline {
             let mut host_ns = host_span_ns(left_ns);
@@ -150,7 +161,7 @@ impl Body {
         let mut entering = registers.at(code::call());
         entering.set_args(args);
         tracee.set_registers(entering)?;
-        Ok(Some(Waiting { registers, wait, deadline, look_ns, host_timeout: args[TIMEOUT], key }))
+        Ok(Some(Waiting { registers, wait, deadline, look_ns, is_put_off, host_timeout: args[TIMEOUT], key }))
     }
 
     /// The thread's stack may have no room for it.
@@ -178,16 +189,25 @@ impl Body {
     /// Ends the wait if its deadline has passed.
     pub async fn look_at_wait(&mut self, tid: Pid, deadline: (i32, u64)) -> anyhow::Result<()> {
         let left_ns = left_ns(&self.session.clock, deadline);
-        if left_ns == 0 {
+        let is_put_off = left_ns == 0 && self.session.clock.is_home_late();
+        if let State::InFutex(waiting) = &mut self.thread(tid)?.state {
+            waiting.is_put_off = is_put_off;
+        }
+        if left_ns == 0 && !is_put_off {
             self.park(tid).await?;
             return self.release(tid).await;
         }
-        let look_ns = self.plan_look(left_ns)?;
+        let look_ns = self.plan_look(if is_put_off { HOME_WATCH_NS } else { left_ns })?;
         if let State::InFutex(waiting) = &mut self.thread(tid)?.state {
             waiting.look_ns = Some(look_ns);
         }
         Ok(())
     }
+}
+
+/// Other kinds of wait are not ended by a handler.
+fn awaits_home(clock: &Clock, args: &[u64; 6]) -> bool {
+    matches!(command(args), FUTEX_WAIT | FUTEX_WAIT_BITSET) && clock.is_home_late()
 }
 
 fn left_ns(clock: &Clock, (id, deadline_ns): (i32, u64)) -> u64 {
