@@ -8,8 +8,11 @@ A job got `roam kill --signal STOP` and, a second later, `roam kill`, while its 
 ## Cause
 `Broadcast::send` (`home/src/record/broadcast.rs`) adds SIGCONT only for a process that has stopped already. A deputy stops only once its body has (`stop_body_first`), which can take 5 s.
 
-## Not fixed
-It is open. A stop that is pending or under way should count too.
+## Fix
+A process that stops within 10 s of `roam kill`, with that signal still pending and not blocked, is continued then. Looking for a stop under way when the signal is sent would have missed one that the thread had just taken.
 
 ## Test
-`tests/cases/kill-behind-stop`, which is expected to fail.
+`tests/cases/kill-behind-stop`.
+
+## Cost
+None.

@@ -33,6 +33,11 @@ struct Undecided {
     born: Instant,
 }
 
+/// A stopped process would not end before somebody continued it. So with these it is continued, as by a shell.
+fn asks_to_end(signal: i32) -> bool {
+    matches!(signal, libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM)
+}
+
 impl Broadcast {
     pub fn send(&self, signal: i32, processes: &Processes, tracer: &Tracer) {
         // No newborn is looked at until its parent has the signal.
@@ -44,13 +49,28 @@ impl Broadcast {
         }
         for &Pid(pid) in &pids {
             tracer.signal_process(pid, signal);
-            // As a shell does, since a stopped process would not end before somebody continued it.
-            let asks_to_end = matches!(signal, libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM);
-            if asks_to_end && tracer.is_job_stopped(pid) {
+            if asks_to_end(signal) && tracer.is_job_stopped(pid) {
                 tracer.signal_process(pid, libc::SIGCONT);
             }
         }
         *latest = Some((signal, Instant::now(), pids));
+    }
+
+    /// The process has stopped. If it has yet to take the signal, that stop was under way when the signal was sent.
+    pub fn note_stopped(&self, pid: Pid, tracer: &Tracer) {
+        let latest = self.latest.borrow();
+        let is_untaken = |signal| {
+            Fields::of(pid.0, "status").is_ok_and(|status| {
+                status.number("ShdPnd", 16) & !status.number("SigBlk", 16) & signal_bit(signal) != 0
+            })
+        };
+        if let Some((signal, sent, _)) = *latest
+            && asks_to_end(signal)
+            && sent.elapsed() < CROSSING
+            && is_untaken(signal)
+        {
+            tracer.signal_process(pid.0, libc::SIGCONT);
+        }
     }
 
     /// A child that was born before its parent took the signal gets it too. One that a handler starts does not.

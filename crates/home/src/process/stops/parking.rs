@@ -150,7 +150,9 @@ impl Process {
         if thread.tracee.is_job_stopped() {
             thread.state = State::Running;
             // Only a trap can be listened at. From any other stop, get to one first.
-            return Ok(thread.tracee.listen().or_else(|_| thread.tracee.resume_to_trap(0))?);
+            thread.tracee.listen().or_else(|_| thread.tracee.resume_to_trap(0))?;
+            self.job.broadcast.note_stopped(self.threads[&tid].group, &self.job.tracer);
+            return Ok(());
         }
         let awaits_call = thread.slot.as_ref().is_some_and(|slot| slot.saved_call.is_some() || slot.awaits_repeat());
         if thread.lent_to.is_some() || awaits_call {
