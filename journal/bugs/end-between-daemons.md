@@ -1,13 +1,21 @@
-# A job that ends between two daemons is in neither the log nor the metrics
+# A job that ended between two daemons was in neither the log nor the metrics
 
-Found by a model testing the operator's tools. Still open. It breaks M15.
+Found by a model testing the operator's tools.
 
 ## How it showed
-A job lost a process and ended while its home had no daemon. `roam jobs` had both afterwards, but the log had neither line, and
-`roam_lost_processes_total` was 0, so no alert would fire.
+`roam jobs` had the end and a loss, but the log had no line for them, and `roam_lost_processes_total` was 0.
 
 ## Cause
-`History::restore` in `crates/daemon/src/history.rs` logs and counts nothing, and a job's file does not say whether a daemon has told of it.
+A new daemon took every ended job for old news.
+
+## Fix
+A job's roll is removed only when a daemon has told of its end. A new daemon logs and counts each ended job that still has one, and the losses since the roll's last change.
 
 ## Test
-`tests/cases/end-between-daemons`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/end-between-daemons`.
+
+## Cost
+None.
+
+## What was rejected, and what is left
+A job whose daemon went within its first 0.1 s has no roll, and is not logged. A loss in the old daemon's last 2 s can be logged twice.

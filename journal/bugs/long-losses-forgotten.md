@@ -1,15 +1,18 @@
-# Losses with long commands drop out of `roam events --lost`
+# Losses with long commands dropped out of the list
 
-Found by a model checking clients' records.
+Found by a model checking the record of requests.
 
 ## How it showed
-A host crashed under 150 processes with 60 kB of arguments each, and their parent saw 150 SIGPWRs. `roam events --lost` listed 138, and 69 after home's restart, with no word of the rest. With short arguments it listed all.
+Of 150 lost processes with 60 kB of arguments each, 138 were listed, and 69 after a restart.
 
 ## Cause
-Both limits on losses count the commands' bytes, and drop whole entries: `LOSS_LIMIT` in `daemon/src/history.rs` (8,192, and one more for each kB), and `LOSS_LIMIT_BYTES` in `home/src/report/file.rs` (4 MB). No document names either.
+The limits of the daemon and of the job's file counted the commands, and dropped whole entries.
 
-## Not fixed
-It is open. Near a limit an entry could lose its command and keep its PID, as in the roll of unfinished processes. Beyond that the listing should say how many it lacks.
+## Fix
+At either limit a loss gives up its command and keeps the rest, under a second limit of the same size. The manual names them.
 
 ## Test
-`tests/cases/long-losses-forgotten`, which is expected to fail.
+`tests/cases/long-losses-forgotten`.
+
+## Cost
+A job's file can have 8 MB of losses, and the daemon twice as many entries.

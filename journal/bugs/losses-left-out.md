@@ -1,13 +1,21 @@
-# `roam events --lost` leaves losses out without a word
+# `roam events --lost` left losses out without a word
 
-Found by a model testing the operator's tools. Still open. It breaks U7, U18, U19.
+Found by a model testing the operator's tools.
 
 ## How it showed
-A job lost 201 processes with commands of 50 kB. 167 were listed, and 83 after a reload. Nothing said that the list was short.
+Of 201 losses with commands of 50 kB, 167 were listed, and 83 after a reload.
 
 ## Cause
-`LOSS_LIMIT_BYTES` in `crates/home/src/report/file.rs` drops a job's losses beyond 4 MB. `LOSS_LIMIT` in `crates/daemon/src/history.rs` keeps 8,192
-for all jobs together, each counting once more for each kB, and the listing never reads the files.
+That of [long-losses-forgotten](long-losses-forgotten.md).
+
+## Fix
+The same.
 
 ## Test
-`tests/cases/losses-left-out`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/losses-left-out`.
+
+## Cost
+See there.
+
+## What was rejected, and what is left
+Beyond the second limit, of at least 8,192 losses, the oldest are still left out. `roam jobs` has the true count.

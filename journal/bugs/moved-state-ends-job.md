@@ -1,15 +1,18 @@
-# A running job counts as killed once its file has been copied
+# A running job counted as killed once its file had been copied
 
-Found by a model testing the operator's tools. Still open. It breaks U5, U6, U7, U14, T8.
+Found by a model testing the operator's tools.
 
 ## How it showed
-After the copy and a reload, `roam wait` gave 137 at once, `roam events --lost` listed the living processes, and `roam kill` said that the job had
-ended. The job went on and ended with 0, and `roam wait` still gave 137.
+After the state folder was moved and the daemon reloaded, `roam wait` gave 137 for a job that went on and ended with 0.
 
 ## Cause
-`read` in `crates/daemon/src/job_files.rs` takes a file without a lock for that of a dead keeper, and the keeper has locked the old inode. When the
-keeper connects, `History::hear_from` does not remove the job from `finished` or `unfinished`. `find_job` prefers that row, and `finish_job` drops the
-true end as told twice.
+Only a lock showed that the keeper lived, and a copy has none. The keeper then wrote the end to the old file.
+
+## Fix
+The keeper names itself in the file, by PID and start time. At a job's end the daemon compares its own file's length with the keeper's, and adds what is missing.
 
 ## Test
-`tests/cases/moved-state-ends-job`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/moved-state-ends-job`.
+
+## Cost
+One more write and one `stat` for each job. The copy gets no timeline.

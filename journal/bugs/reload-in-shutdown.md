@@ -1,14 +1,18 @@
-# A reload ends a shutdown's wait, and opens the node again
+# A reload ended a shutdown's wait
 
-Found by a model testing the operator's tools. Still open. It breaks M9, P16, M3.
+Found by a model testing the operator's tools.
 
 ## How it showed
-A host was reloaded a second into `roam drain --shutdown`. The command failed with "the daemon stopped before it had answered", the node was listed as
-up, and its guest was lost when it was switched off.
+`roam drain --shutdown` failed, the node was open again, and its guest was lost.
 
 ## Cause
-`finish_commands` in `crates/daemon/src/upgrade.rs` waits 10 s for commands, a `Vacate` included. `Pressure::Shutdown` is only in the old daemon's
-memory, and the command does not ask the next daemon as `roam wait` does.
+The shutdown was only in the old daemon's memory.
+
+## Fix
+The command asks the next daemon too. One that has just started waits until it is 2 s old, so that its runners have come back, before it says that it has no guests.
 
 ## Test
-`tests/cases/reload-in-shutdown`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/reload-in-shutdown`.
+
+## Cost
+Those 2 s.

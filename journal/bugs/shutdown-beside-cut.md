@@ -1,16 +1,18 @@
-# A cut between two hosts costs a shutdown its guests
+# A shutdown lost guests whose host could not reach another host
 
-Found by a model testing the core.
+Found by a model testing the operator's tools.
 
 ## How it showed
-Before a clean shutdown guests should leave for any node in reach that has the memory. If their host is cut off from an idle
-host that home can reach, each guest is still sent there first, which fails after 8 s. The shutdown gives up meanwhile, and
-guests are lost although home has room for them.
-
-It failed 3 runs of 3: 7 of 8 guests were left. Without the cut (`CONTROL=1`) all leave at once. Under a plain `roam run`, a single guest was left in 1 run of 4, after five tries at the same host.
+They were sent there again and again, 8 s each time, though home had the memory.
 
 ## Cause
-By reading: `Evacuation::rescue` (`home/src/placement/evacuation.rs`) reserves another host for each guest anew, two at a time, and comes to home only after that move has failed. Nothing remembers that the two hosts cannot reach each other. A guest that the policy keeps trying to move does not count as stranded at all.
+The evacuation skipped processes that the policy was moving, and always tried another host first.
 
-## State
-Open. `tests/cases/shutdown-beside-cut` shows it, and is expected to fail.
+## Fix
+It awaits the policy's move, and takes over if that fails. After one failure the host's other guests try home first. The host [waits meanwhile](shutdown-from-disk.md).
+
+## Test
+`tests/cases/shutdown-beside-cut`.
+
+## Cost
+After one failure, guests may come home that another host would have taken.

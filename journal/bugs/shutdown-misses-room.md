@@ -1,14 +1,18 @@
-# In a large cluster a shutdown does not find the node with room
+# Guests did not find the few nodes with room before a shutdown
 
-Found by a model testing the operator's tools. Still open. It breaks P16, B18.
+Found by a model testing the operator's tools.
 
 ## How it showed
-Of 400 nodes only the idle n2 had memory for n1's three guests, whose job had `--on`. `roam drain --shutdown` gave up, saying that no node has the
-memory. With nine nodes all left at once.
+In a cluster of 400 with one large idle node, some stayed until the wait was over.
 
 ## Cause
-`ask_for_room` in `crates/daemon/src/grants.rs` shuffles all members and asks eight. It does not look at the free memory in their reports, nor,
-without `yields_to_owner`, at whether they drain. Replays use the same lottery.
+A reservation asks eight nodes, which were chosen by lot, whatever gossip said of their memory.
+
+## Fix
+Nodes whose reports show room come first, and those that are full or draining last.
 
 ## Test
-`tests/cases/shutdown-misses-room`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/slow/shutdown-misses-room`, which `make test` leaves out for its 400 nodes.
+
+## Cost
+None.

@@ -1,13 +1,18 @@
-# A clean shutdown loses the guests of a home whose daemon is down
+# A shutdown lost the guests of a home without a daemon
 
-Found by a model testing the operator's tools. Still open. It breaks P4, P16.
+Found by a model testing the operator's tools.
 
 ## How it showed
-With home's daemon down and its job running, `roam drain --shutdown` on a host waited 20 s, nothing moved, and the guest ended with status 158.
+Nothing moved for 20 s, and the guest ended with 158.
 
 ## Cause
-The keeper learns of `Pressure::Shutdown` only from the answer to a claim, which passes through home's daemon (`Evacuation::handle`). `rescue` then
-also needs that daemon for a reservation and for home's spare memory. The job's own link is up all the time, and carries no such word.
+Word of the shutdown came only in the answers to claims, which pass through home's daemon.
+
+## Fix
+The runner says it over the job's link instead. If no reservation elsewhere is to be had within 10 s, the guests come home.
 
 ## Test
-`tests/cases/shutdown-without-home-daemon`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/shutdown-without-home-daemon`.
+
+## Cost
+Home's spare memory is then judged by its daemon's last word.

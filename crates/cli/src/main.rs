@@ -202,7 +202,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Trace(trace) => trace.write()?,
         Command::Nodes(format) => listings::print(Request::Nodes, format.json)?,
         Command::Slots(_) => listings::print_slots()?,
-        Command::Drain { shutdown: true } => listings::print(Request::Vacate, false)?,
+        Command::Drain { shutdown: true } => control::vacate()?,
         Command::Drain { shutdown: false } => listings::print(Request::Drain(true), false)?,
         Command::Undrain { resume: true } => listings::print(Request::Resume, false)?,
         Command::Undrain { resume: false } => listings::print(Request::Drain(false), false)?,

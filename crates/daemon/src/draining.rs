@@ -8,14 +8,17 @@ use tokio::time::sleep;
 
 use crate::{Daemon, Settings, state};
 
-/// A shutdown waits this long, and as long again as the guests' memory takes on a link of 100 Mbit/s.
-const LEAST_PATIENCE: Duration = Duration::from_secs(20);
-const SLOW_BYTES_PER_SECOND: u64 = 12 << 20;
-
+/// A shutdown waits this long for a sign that guests are leaving.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// And this long in all, which is just within the units' limit.
+const LONGEST_WAIT: Duration = Duration::from_secs(290);
 /// Whether root has drained this machine until further notice, as its disk says.
 pub fn is_drained_for_good() -> bool {
     state::is_draining(&Settings::default().with_file().unwrap_or_default().state())
 }
+
+/// A daemon that has just started knows of no guests until their runners have found it.
+const RUNNERS_RETURN: Duration = Duration::from_secs(2);
 
 impl Daemon {
     pub async fn drain(&self, draining: bool) -> Result<()> {
@@ -37,14 +40,19 @@ impl Daemon {
     /// Returns when the guests have gone. Unlike a drain, this is forgotten by the next daemon.
     pub async fn vacate(&self) -> Result<()> {
         self.placing.tell(|placer| placer.ledger.set_drain(Some(Pressure::Shutdown)));
-        let (_, bytes) = self.placing.guests_use();
-        let deadline = self.now() + LEAST_PATIENCE + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
+        let began = self.now();
+        sleep(RUNNERS_RETURN.saturating_sub(began)).await;
+        let deadline = || (self.runners.borrow().last_evacuating.max(began) + PATIENCE).min(began + LONGEST_WAIT);
         let placer = &self.placing.node;
         tracing::info!(guests = placer.borrow().ledger.guest_count(), "the node is shutting down");
-        while placer.borrow().ledger.guest_jobs().next().is_some() && self.now() < deadline {
+        while placer.borrow().ledger.guest_jobs().next().is_some() && self.now() < deadline() {
             sleep(Duration::from_millis(50)).await;
         }
         let guests = placer.borrow().ledger.guest_count();
+        ensure!(
+            guests == 0 || self.now() < began + LONGEST_WAIT,
+            "{guests} guests have not finished leaving in {LONGEST_WAIT:?}"
+        );
         ensure!(guests == 0, "{guests} guests are still here: their homes are out of reach, or no node has the memory");
         Ok(())
     }

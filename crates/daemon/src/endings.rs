@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::commands::{ANSWER_TIMEOUT, Caller, send_reply};
 use crate::fair_log::User;
 use crate::job_files::{self, DISK_RETRY, SavedJob};
-use crate::{Daemon, spawn};
+use crate::{Daemon, rolls, spawn};
 
 const UNHEARD_CHECK: Duration = Duration::from_millis(300);
 
@@ -71,9 +71,7 @@ impl Daemon {
         if self.find_job(row.job).is_ok_and(|(_, known)| !known.running) {
             return;
         }
-        if file_bytes.is_none() {
-            spawn_local(self.clone().write_end(user, row.job));
-        }
+        spawn_local(self.clone().write_end(user, row.job, file_bytes));
         let forgotten = self.history.borrow_mut().finish(user, row, file_bytes.unwrap_or(0));
         self.job_ends.send_replace(());
         if !forgotten.is_empty() {
@@ -84,11 +82,19 @@ impl Daemon {
     }
 
     /// Tries until the disk takes it, or the job is forgotten.
-    async fn write_end(self: Rc<Self>, user: User, job: u64) {
+    async fn write_end(self: Rc<Self>, user: User, job: u64, file_bytes: Option<u64>) {
         let mut has_warned = false;
         while let Ok((_, row)) = self.find_job(job) {
             let losses = self.history.borrow().entries_of(job);
-            let written = self.state.on_disk(move |state| job_files::close(state, user, row, losses)).await;
+            let write = move |state: &Path| {
+                let bytes = job_files::open(state, job).and_then(|file| file.metadata()).map(|status| status.len());
+                if !bytes.is_ok_and(|bytes| Some(bytes) == file_bytes) {
+                    job_files::close(state, user, row, losses)?;
+                }
+                rolls::remove(state, job);
+                io::Result::Ok(())
+            };
+            let written = self.state.on_disk(write).await;
             let Some(Err(error)) = written else { return };
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(job, %error, "the end of this job is not recorded on the disk yet");
@@ -102,6 +108,14 @@ impl Daemon {
         let state = self.settings.state();
         let jobs = job_files::read_all(&state);
         jobs.iter().for_each(|job| self.state.note_job(job.row.job));
+        for SavedJob { user, row, losses, .. } in jobs.iter().filter(|job| !job.row.running) {
+            // It has ended while there was no daemon.
+            let Some(last_heard) = rolls::last_heard(&state, row.job) else { continue };
+            let mut history = self.history.borrow_mut();
+            losses.iter().filter(|loss| loss.time > last_heard).for_each(|loss| history.tell_event(loss));
+            history.tell_end(row);
+            spawn_local(self.clone().write_end(*user, row.job, None));
+        }
         self.history.borrow_mut().restore(jobs).into_iter().for_each(|job| job_files::remove(&state, job));
         spawn_local(self.clone().watch_unheard_jobs());
     }
@@ -120,11 +134,20 @@ impl Daemon {
                     Ok(file) if job_files::has_keeper(&file) => None,
                     file => file.ok().and_then(|file| job_files::read(state, file)).or_else(|| {
                         let (losses, unfinished) = Default::default();
-                        Some(SavedJob { user, row: job_files::without_keeper(row), losses, unfinished, bytes: 0 })
+                        Some(SavedJob {
+                            user,
+                            row: job_files::without_keeper(row),
+                            losses,
+                            unfinished,
+                            bytes: 0,
+                            has_end: false,
+                        })
                     }),
                 };
                 let is_unheard = || self.history.borrow().unheard().any(|(_, row)| row.job == job);
-                if let Some(saved) = self.state.on_disk(look).await.flatten().filter(|_| is_unheard()) {
+                if let Some(saved) =
+                    self.state.on_disk(look).await.flatten().filter(|saved| !saved.row.running && is_unheard())
+                {
                     saved.losses.into_iter().for_each(|loss| self.history.borrow_mut().keep(user, loss));
                     self.history.borrow_mut().keep_unfinished(user, saved.unfinished);
                     self.finish_job(user, saved.row, Some(saved.bytes));

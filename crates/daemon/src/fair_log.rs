@@ -31,7 +31,7 @@ impl<T> FairLog<T> {
     }
 
     /// Returns the entries that are forgotten to make room.
-    pub fn push(&mut self, User { uid, account }: User, entry: T, size: usize) -> Vec<T> {
+    pub fn push(&mut self, User { uid, account }: User, entry: T, size: usize) -> Vec<(User, T)> {
         self.arrivals += 1;
         self.entries.insert(self.arrivals, (uid, entry));
         let share = self.shares.entry(account).or_default();
@@ -49,13 +49,13 @@ impl<T> FairLog<T> {
         self.entries.values().map(|(uid, entry)| (*uid, entry))
     }
 
-    fn forget_one(&mut self) -> Option<T> {
+    fn forget_one(&mut self) -> Option<(User, T)> {
         // Of equal shares, the one with the oldest entry.
-        let share = self.shares.values_mut().max_by_key(|share| (share.size, !share.entries[0].0))?;
+        let (&account, share) = self.shares.iter_mut().max_by_key(|(_, share)| (share.size, !share.entries[0].0))?;
         let (number, size) = share.entries.pop_front()?;
         share.size -= size;
         self.shares.retain(|_, share| !share.entries.is_empty());
-        self.entries.remove(&number).map(|(_, entry)| entry)
+        self.entries.remove(&number).map(|(uid, entry)| (User { uid, account }, entry))
     }
 }
 

@@ -89,7 +89,11 @@ impl Daemon {
                     let report = peer_reports.get(&host.node);
                     let is_closed = yields_to_owner && report.is_some_and(|report| report.state != NodeState::Up);
                     let last_chosen = chosen.get(&host.node).copied().filter(|_| yields_to_owner);
-                    (report.is_some_and(|report| !peer_reports.may_fit(report)), is_closed, last_chosen)
+                    // Only a few are asked. A node of which nothing is known comes between the others.
+                    let lacks_room = report.map_or(1, |report| {
+                        2 * u8::from(report.state == NodeState::Draining || report.free_memory_bytes < memory_bytes)
+                    });
+                    (report.is_some_and(|report| !peer_reports.may_fit(report)), is_closed, lacks_room, last_chosen)
                 });
                 if let Some(first) = hosts.first().filter(|_| yields_to_owner) {
                     chosen.insert(first.node.clone(), self.now());

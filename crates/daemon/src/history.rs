@@ -27,9 +27,9 @@ const FOLLOWER_LAG_LIMIT: usize = 4_096;
 pub struct History {
     pub totals: Totals,
     events: FairLog<Event>,
-    losses: FairLog<Event>,
+    losses: Losses,
     /// The processes that died with their keeper or their home.
-    unfinished: FairLog<Event>,
+    unfinished: Losses,
     finished: FairLog<JobRow>,
     /// Jobs whose keepers outlived the daemon before, and have not come to this one.
     unheard: BTreeMap<u64, (User, JobRow)>,
@@ -37,13 +37,37 @@ pub struct History {
     followers: Option<broadcast::Sender<(u32, Event)>>,
 }
 
+/// A loss that has to make room gives up its command first, which may be a thousand times as long as the rest.
+struct Losses {
+    whole: FairLog<Event>,
+    bare: FairLog<Event>,
+}
+
+impl Default for Losses {
+    fn default() -> Self {
+        Self { whole: FairLog::new(LOSS_LIMIT), bare: FairLog::new(LOSS_LIMIT) }
+    }
+}
+
+impl Losses {
+    fn push(&mut self, user: User, loss: Event, size: usize) {
+        for (user, older) in self.whole.push(user, loss, size) {
+            self.bare.push(user, Event { command: None, directory: None, ..older }, 1);
+        }
+    }
+
+    fn iter(&self) -> impl DoubleEndedIterator<Item = (u32, &Event)> {
+        self.bare.iter().chain(self.whole.iter())
+    }
+}
+
 impl Default for History {
     fn default() -> Self {
         Self {
             totals: Totals::default(),
             events: FairLog::new(EVENT_LIMIT),
-            losses: FairLog::new(LOSS_LIMIT),
-            unfinished: FairLog::new(LOSS_LIMIT),
+            losses: Losses::default(),
+            unfinished: Losses::default(),
             finished: FairLog::new(FILE_LIMIT_BYTES),
             unheard: BTreeMap::new(),
             followers: None,
@@ -52,11 +76,16 @@ impl Default for History {
 }
 
 impl History {
-    pub fn record(&mut self, user: User, event: Event) {
-        self.totals.count(&event);
-        if let Event { kind: EventKind::Lost, job, pid, from: Some(host), reason, .. } = &event {
+    /// In the metrics and the log.
+    pub fn tell_event(&mut self, event: &Event) {
+        self.totals.count(event);
+        if let Event { kind: EventKind::Lost, job, pid, from: Some(host), reason, .. } = event {
             tracing::warn!(job, %pid, %host, reason = cut(reason), "a process was lost");
         }
+    }
+
+    pub fn record(&mut self, user: User, event: Event) {
+        self.tell_event(&event);
         if self.followers.as_ref().is_some_and(|followers| followers.send((user.uid, event.clone())).is_err()) {
             self.followers = None;
         }
@@ -127,11 +156,16 @@ impl History {
 
     /// Returns the jobs that are forgotten to make room.
     pub fn finish(&mut self, user: User, row: JobRow, file_bytes: u64) -> Vec<u64> {
-        self.totals.add(&row);
-        let JobRow { job, user: name, status, processes, lost, moves, .. } = &row;
+        self.tell_end(&row);
+        self.keep_job(user, row, file_bytes)
+    }
+
+    /// In the metrics and the log.
+    pub fn tell_end(&mut self, row: &JobRow) {
+        self.totals.add(row);
+        let JobRow { job, user: name, status, processes, lost, moves, .. } = row;
         let cpu_seconds = row.cpu_seconds.round();
         tracing::info!(job, user = name, status, processes, lost, moves, cpu_seconds, "a job has ended");
-        self.keep_job(user, row, file_bytes)
     }
 
     fn keep_job(&mut self, user: User, row: JobRow, file_bytes: u64) -> Vec<u64> {
@@ -141,7 +175,7 @@ impl History {
             return Vec::new();
         }
         let size = (file_bytes as usize).max(FILE_LIMIT_BYTES / FINISHED_JOB_LIMIT);
-        self.finished.push(user, row, size).into_iter().map(|row| row.job).collect()
+        self.finished.push(user, row, size).into_iter().map(|(_, row)| row.job).collect()
     }
 
     /// The job's keeper has come, and speaks for it from now on.

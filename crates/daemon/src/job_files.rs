@@ -2,13 +2,15 @@
 //!
 //! All of this can wait for the disk, so once the daemon serves, it is done through `State::on_disk`.
 
+use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use roam_os::procfs::boot_id;
+use roam_os::procfs::{Stat, boot_id};
+use roam_protocol::Pid;
 use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow, JobState};
 use roam_protocol::timeline::Timeline;
@@ -30,6 +32,8 @@ pub struct SavedJob {
     pub losses: Vec<Event>,
     pub unfinished: Vec<Event>,
     pub bytes: u64,
+    /// Otherwise a job without a keeper is only taken to have ended.
+    pub has_end: bool,
 }
 
 fn path(state: &Path, job: u64) -> PathBuf {
@@ -58,25 +62,29 @@ fn owner(User { uid, account }: User) -> Entry {
     Entry::Owner { uid, account, boot: boot_id() }
 }
 
-/// For a job whose keeper has died. Its end follows.
-pub fn add_unfinished(state: &Path, job: u64, events: Vec<Event>) -> io::Result<()> {
-    let mut text = Vec::new();
-    append(&mut text, events.into_iter().map(Entry::Unfinished))?;
-    let mut file = File::options().append(true).open(path(state, job))?;
-    roam_os::disk::reserve_after_end(&file, text.len() as u64 + ROOM_FOR_END_BYTES)?;
-    file.write_all(&text)
-}
-
-/// For a job whose keeper could not write its end. A file that was never begun is written whole, with these `losses`.
-pub fn close(state: &Path, user: User, row: JobRow, losses: Vec<Entry>) -> io::Result<()> {
+/// Adds what the file lacks of a job that has ended, from what the daemon knows of its `losses`. The keeper may have died, had no
+/// room, or written to a file that has been replaced by a copy.
+pub fn close(state: &Path, user: User, row: JobRow, mut losses: Vec<Entry>) -> io::Result<()> {
     let job = row.job;
-    let write = |file: File| {
-        if matches!(entries(open(state, job)?).nth(1), Some(Entry::Job(_))) {
-            return append(&file, [Entry::Job(row)]);
+    let write = |file: File| match read(state, open(state, job)?) {
+        Some(saved) if saved.has_end => Ok(()),
+        Some(saved) => {
+            let known = HashSet::<_>::from_iter(saved.losses.iter().map(|loss| (loss.pid, loss.time.to_bits())));
+            losses.retain(|it| !matches!(it, Entry::Loss(loss) if known.contains(&(loss.pid, loss.time.to_bits()))));
+            let mut text = Vec::new();
+            append(&mut text, losses)?;
+            // The end matters more, and has its room.
+            if roam_os::disk::reserve_after_end(&file, text.len() as u64 + ROOM_FOR_END_BYTES).is_err() {
+                text.clear();
+            }
+            append(&mut text, [Entry::Job(row)])?;
+            (&file).write_all(&text).inspect_err(|_| _ = file.set_len(saved.bytes))
         }
-        let head = [owner(user), Entry::Job(JobRow { running: true, ..row.clone() })];
-        file.set_len(0)?;
-        append(&file, head.into_iter().chain(losses).chain([Entry::Job(row)])).inspect_err(|_| _ = file.set_len(0))
+        None => {
+            let head = [owner(user), Entry::Job(JobRow { running: true, ..row.clone() })];
+            file.set_len(0)?;
+            append(&file, head.into_iter().chain(losses).chain([Entry::Job(row)])).inspect_err(|_| _ = file.set_len(0))
+        }
     };
     let written = open_to_append(state, job, File::options().create(true)).and_then(write);
     written.inspect_err(|_| _ = fs::set_permissions(path(state, job), Permissions::from_mode(UNWRITTEN_END)))
@@ -123,7 +131,7 @@ fn may_be_own(mut file: File) -> bool {
 
 pub fn read(state: &Path, file: File) -> Option<SavedJob> {
     // Asked first, since a keeper that has gone by now has written all that it ever will.
-    let (has_keeper, status) = (has_keeper(&file), file.metadata().ok()?);
+    let (mut has_keeper, status) = (has_keeper(&file), file.metadata().ok()?);
     let mut entries = entries(file);
     let (Entry::Owner { uid, account, boot }, Entry::Job(mut row)) = (entries.next()?, entries.next()?) else {
         return None;
@@ -134,6 +142,10 @@ pub fn read(state: &Path, file: File) -> Option<SavedJob> {
     {
         match entry {
             Entry::Job(later) => row = later,
+            Entry::Keeper(Pid(pid), start_ticks) => {
+                let is_it = |process: Stat| process.start_ticks() == start_ticks && process.state != 'Z';
+                has_keeper |= Stat::of_process(pid).is_ok_and(is_it) && boot == boot_id();
+            }
             Entry::Loss(loss) => losses.push(loss),
             Entry::Unfinished(event) => unfinished.push(event),
             Entry::Owner { .. } | Entry::Timeline(_) => {}
@@ -146,13 +158,14 @@ pub fn read(state: &Path, file: File) -> Option<SavedJob> {
         let reason = if boot == boot_id() { rolls::EITHER_DIED } else { rolls::HOME_DIED };
         unfinished = rolls::read(state, row.job).unfinished(&row, reason);
     }
+    let has_end = !row.running;
     let may_lack_end = status.mode() & 0o777 == UNWRITTEN_END || !has_keeper && boot != boot_id();
     let row = match has_keeper {
         _ if row.running && may_lack_end => JobRow { status: None, ..without_keeper(row) },
         true => row,
         false => without_keeper(row),
     };
-    Some(SavedJob { user: User { uid, account }, row, losses, unfinished, bytes: status.len() })
+    Some(SavedJob { user: User { uid, account }, row, losses, unfinished, bytes: status.len(), has_end })
 }
 
 /// A job dies with its keeper. If nobody saw that, the last that was heard of it counts as its end.

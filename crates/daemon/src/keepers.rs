@@ -240,7 +240,9 @@ impl Daemon {
         self.placing.tell(|placer| placer.end_job(spec.key));
         let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
         if let Some(Keeper { row, roll, .. }) = keeper {
-            roll.into_iter().for_each(|roll| self.close_roll(whose(&spec), &row, roll));
+            if let Some(roll) = roll.filter(|_| row.running) {
+                self.history.borrow_mut().keep_unfinished(whose(&spec), roll.unfinished(&row, rolls::KEEPER_DIED));
+            }
             let row = if row.running { row.ended(JobRow::KILLED, unix_seconds()) } else { row };
             self.finish_job(whose(&spec), row, file_bytes);
         }
@@ -271,22 +273,6 @@ impl Daemon {
             }
         }
         self.with_roll(key, |roll| roll.is_being_written = false);
-    }
-
-    /// To be called before the job's end is written, behind which nothing is read.
-    fn close_roll(self: &Rc<Self>, user: User, row: &JobRow, roll: Roll) {
-        let unfinished = if row.running { roll.unfinished(row, rolls::KEEPER_DIED) } else { Vec::new() };
-        self.history.borrow_mut().keep_unfinished(user, unfinished.clone());
-        let (daemon, job) = (self.clone(), row.job);
-        let work = move |state: &std::path::Path| {
-            if !unfinished.is_empty()
-                && let Err(error) = job_files::add_unfinished(state, job, unfinished)
-            {
-                tracing::warn!(job, %error, "what this job left unfinished is not recorded on the disk");
-            }
-            rolls::remove(state, job);
-        };
-        spawn_local(async move { daemon.state.on_disk(work).await });
     }
 
     pub fn label_of(&self, key: JobKey) -> JobLabel {

@@ -1,6 +1,7 @@
 //! Each job's *roll*: its living processes, as its keeper last told. If the keeper or home dies, those were unfinished.
 //!
 //! A roll's file has a line for each change, and is written anew once it is mostly of processes that have ended.
+//! It stays until a daemon has told of the job's end.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -124,6 +125,11 @@ pub fn read(state: &Path, job: u64) -> Roll {
     let mut roll = Roll::default();
     lines.map_while(Result::ok).filter_map(|line| serde_json::from_slice(&line).ok()).for_each(|it| roll.apply(it));
     roll
+}
+
+/// When a daemon last heard of a change, if the job still has a roll.
+pub fn last_heard(state: &Path, job: u64) -> Option<f64> {
+    path(state, job).exists().then(|| read(state, job).time)
 }
 
 pub fn remove(state: &Path, job: u64) {

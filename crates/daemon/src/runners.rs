@@ -42,6 +42,8 @@ pub struct Runners {
     lifts: HashMap<(NodeId, u32), LiftBudget>,
     /// Likewise: see `Terms::for_blocked`.
     lifts_for_blocked: HashMap<(NodeId, u32), LiftBudget>,
+    /// When a home last said that guests are on their way off this node, which is shutting down.
+    pub last_evacuating: Duration,
 }
 
 struct Start {
@@ -252,6 +254,7 @@ impl Daemon {
                         lifts.retain(|_, budget| !budget.is_whole(Duration::from_nanos(monotonic_ns())));
                         lifts.entry((spec.home.clone(), key.uid())).or_default().merge(left);
                     }
+                    FromRunner::Evacuating => self.runners.borrow_mut().last_evacuating = self.now(),
                     FromRunner::NeedsMemory { least_bytes } => {
                         self.measure_memory();
                         self.placing.tell(|placer| placer.ledger.grow(key, least_bytes));

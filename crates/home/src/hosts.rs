@@ -16,7 +16,7 @@ use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTO
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Order, Report, Step, ToHome, ToHost};
 use roam_protocol::listing::EventKind;
-use roam_protocol::local::{FromKeeper, Reservation, Wish};
+use roam_protocol::local::{Advice, FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::Notify;
@@ -57,10 +57,19 @@ pub async fn reserve_as(job: &Arc<Job>, wish: Wish) -> anyhow::Result<ReservedHo
 pub async fn connect(job: &Arc<Job>, peer: Peer, reservation: u64) -> anyhow::Result<ReservedHost> {
     ensure!(job.spec.may_use(&peer.node), "{} is not among the job's hosts", peer.node);
     let host = match job.hosts.borrow_mut().entry(peer.node.clone()) {
-        Entry::Occupied(known) => known.get().clone(),
+        Entry::Occupied(known) => {
+            known.get().address.set(peer.address);
+            known.get().clone()
+        }
         Entry::Vacant(place) => place.insert(Listener::start(job, peer)?).clone(),
     };
     host.reserved(reservation).await
+}
+
+pub fn note_address(job: &Job, advice: &Advice) {
+    if let Advice::Answer { host: Some(peer), .. } = advice {
+        job.hosts.borrow().get(&peer.node).inspect(|host| host.address.set(peer.address));
+    }
 }
 
 /// Brings the CPU times of the job's bodies up to date, as far as their hosts answer at once.
@@ -254,6 +263,7 @@ impl Listener {
                 record.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
             }
             ToHome::Reports(reports) => reports.into_iter().for_each(|(epoch, report)| self.on_report(epoch, report)),
+            ToHome::ShuttingDown => _ = self.job.last_calls.send(self.host.peer.node.clone()),
             ToHome::Usages(usages) => self.on_usages(usages),
             ToHome::Fetch { file, offset } => {
                 self.fetches.borrow_mut().push_back((file, offset));
@@ -264,7 +274,7 @@ impl Listener {
             ToHome::ImageKept(image, answer) => self.host.holder.on_image_kept(image, answer),
             ToHome::Life(life) => self.host.holder.on_life(life),
             ToHome::Passed(revocations) => self.host.cache.set_passed(revocations),
-            ToHome::Ask(..) | ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) => {
+            ToHome::Ask(..) | ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) | ToHome::Pages(..) => {
                 unreachable!("the link's own thread takes these")
             }
         }

@@ -17,7 +17,7 @@ use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::local::{FromKeeper, KeeperSpec, NoRoom, Reservation, Wish};
 use roam_protocol::relay;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, broadcast, oneshot};
 
 use crate::balancer::Balancer;
 use crate::calls::duplicate::Duplicates;
@@ -38,6 +38,8 @@ use crate::turns::Turns;
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
 const DAEMON_PATIENCE: Duration = Duration::from_secs(15);
+/// A host repeats one that has been dropped.
+const LAST_CALL_LIMIT: usize = 256;
 
 pub struct Job {
     pub spec: KeeperSpec,
@@ -52,6 +54,8 @@ pub struct Job {
     pub has_own_subreaper: Locked<bool>,
     pub accounts: Accounts,
     pub losses: Losses,
+    /// Names each host that says that it is shutting down, as often as it does.
+    pub last_calls: broadcast::Sender<NodeId>,
     /// One of its processes has left home at some time.
     pub has_spread: Locked<bool>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
@@ -114,6 +118,7 @@ impl Job {
             has_subreaper: Locked::new(false),
             has_own_subreaper: Locked::new(false),
             losses: Losses::default(),
+            last_calls: broadcast::Sender::new(LAST_CALL_LIMIT),
             has_spread: Locked::new(false),
             shares_descriptors: Locked::new(false),
             servers: Servers::default(),

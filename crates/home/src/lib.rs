@@ -144,6 +144,7 @@ async fn trace(job: &Arc<Job>) -> io::Result<()> {
 }
 
 async fn report_progress(job: Arc<Job>) {
+    job.reports.file.sign();
     loop {
         tokio::time::sleep(PROGRESS_PERIOD).await;
         let row = job.row();

@@ -1,6 +1,7 @@
 //! Connections to the runner. One of them is the link to the keeper, whose messages are handed out from here.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -9,11 +10,13 @@ use anyhow::{Context, anyhow, ensure};
 use roam_net::channel::{self, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Stream};
+use roam_net::pages::MemoryAccess;
 use roam_net::resumable::{Health, Resumable};
 use roam_protocol::cpu::Cpu;
 use roam_protocol::input::{Answer, ToInput};
 use roam_protocol::lease::TERM_NS;
-use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost};
+use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost, Transfer};
+use roam_protocol::local::FromRunner;
 
 use crate::runner::Runner;
 use crate::session::{Arrival, BodyHandle, Session};
@@ -21,6 +24,7 @@ use crate::transfer::Images;
 use crate::{body, growth};
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+const SHUTDOWN_REMINDER: Duration = Duration::from_millis(500);
 const GREETING_LIMIT_BYTES: usize = 32 << 10;
 /// A reset most often means that the keeper is gone. If it is not, it finds the link silent and dials within this time.
 const RESET_PATIENCE: Duration = Duration::from_nanos(TERM_NS);
@@ -127,6 +131,8 @@ impl Links {
         let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
         frame::write(&mut stream, &answer).await?;
         let session = session?;
+        // A link that can be resumed does not depend on its connection.
+        let outlasting = (!is_logged).then(|| link::outlast_closed_window(&stream)).transpose()?;
         let (bytes, mut current) = (Rc::new(Resumable::new(stream, is_logged)), self.current.lock().await);
         check_newest()?;
         self.session.replace(Rc::downgrade(&session));
@@ -140,6 +146,8 @@ impl Links {
             _ = session.outbox.write(&*bytes, || ()) => Ok(()),
             outcome = session.run(&bytes) => outcome,
             outcome = growth::guard(&session) => outcome,
+            never = tell_of_shutdown(&session) => match never {},
+            Some(never) = async { Some(outlasting?.await) } => match never {},
             () = await_final_reset(&session, &bytes, &had_lease_at_reset), if is_logged => Ok(()),
         };
         if !session.has_lease() && !had_lease_at_reset.get() {
@@ -147,6 +155,16 @@ impl Links {
         }
         session.end();
         outcome
+    }
+}
+
+async fn tell_of_shutdown(session: &Session) -> Infallible {
+    let mut terms = session.runner.terms.subscribe();
+    loop {
+        let _ = terms.wait_for(|terms| terms.is_shutting_down).await;
+        session.outbox.send(ToHome::ShuttingDown);
+        session.outbox.passed().await;
+        tokio::time::sleep(SHUTDOWN_REMINDER).await;
     }
 }
 
@@ -200,6 +218,12 @@ impl Recipient for LinkReader {
                 });
             }
             ToHost::Room => session.outbox.open_gate(),
+            ToHost::BeginPages(number, epoch) => {
+                let Runner { transport, ports, spec, .. } = &*session.runner;
+                transport.begin_pages(number, ports.memory(&Transfer::Get(epoch), &spec.home), session.outbox.clone())
+            }
+            ToHost::MorePages(number) => session.runner.transport.more_pages(number),
+            ToHost::Evacuating => session.runner.daemon.send(FromRunner::Evacuating),
             ToHost::AskUsages => session.tell_usages(),
             ToHost::ClaimImages(wanted) => {
                 let lacking = session.images.claim(wanted);

@@ -4,6 +4,7 @@
 //!
 //! A member's connection also has the cluster's tag in its SYN, by which a kernel can tell it from a flood.
 
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
@@ -266,6 +267,27 @@ pub fn narrow(stream: &Stream) -> io::Result<()> {
 pub fn persist(stream: &Stream) -> io::Result<()> {
     let patience_ms = (roam_protocol::lease::REJOINABLE_NS / 1_000_000) as u32;
     Ok(rustix::net::sockopt::set_tcp_user_timeout(&stream.get_ref().0.tcp, patience_ms)?)
+}
+
+/// While the future lasts, the connection outlives a peer that is suspended with its window closed.
+///
+/// Linux gives up after 15 unanswered probes of a closed window, whatever the connection's patience, and under
+/// `RETRANSMIT_CAP` that is 15 s. So the cap is lifted meanwhile. The peer has to send something when it wakes.
+pub fn outlast_closed_window(stream: &Stream) -> io::Result<impl Future<Output = Infallible> + use<>> {
+    const SUSPICIOUS_PROBES: u8 = 4;
+    /// That of Linux, under which the other probes take over twelve minutes.
+    const USUAL_CAP: Duration = Duration::from_secs(120);
+    let socket = stream.get_ref().0.tcp.as_fd().try_clone_to_owned()?;
+    Ok(async move {
+        loop {
+            tokio::time::sleep(RETRANSMIT_CAP / 2).await;
+            let is_asleep = roam_os::sockets::unanswered_probes(socket.as_fd()) >= SUSPICIOUS_PROBES;
+            let _ = roam_os::sockets::cap_retransmit_timeout(
+                socket.as_fd(),
+                if is_asleep { USUAL_CAP } else { RETRANSMIT_CAP },
+            );
+        }
+    })
 }
 
 /// Suits a connection to bulk data, on which nothing is urgent.

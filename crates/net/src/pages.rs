@@ -3,6 +3,7 @@
 //! Pages have their own connections and their own thread, so that no call and no lease waits behind them.
 
 mod chunks;
+mod detour;
 mod packer;
 mod pieces;
 
@@ -19,6 +20,8 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 pub use self::chunks::{Feeder, Stock};
+pub use self::detour::Detour;
+use self::detour::Queues;
 use self::pieces::{HEADING_LIMIT_BYTES, in_time, send};
 pub use self::pieces::{Memory, receive};
 use crate::blob::Blob;
@@ -57,6 +60,8 @@ struct Shared {
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
     /// The feeders whose last call got no answer, and whether each is being called again.
     silent: Mutex<HashMap<SocketAddr, bool>>,
+    /// Home's requests for pieces over the link.
+    detours: Queues<()>,
 }
 
 impl Shared {
@@ -108,7 +113,8 @@ fn is_loopback(address: IpAddr) -> bool {
 
 impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        let (threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept, silent) = Default::default();
+        let (threads, chunk_thread, transfers, gentle, shuns_loopback, proved, kept, silent, detours) =
+            Default::default();
         Self(Arc::new(Shared {
             identity,
             key,
@@ -120,6 +126,7 @@ impl PageTransport {
             proved,
             kept,
             silent,
+            detours,
         }))
     }
 
@@ -141,8 +148,19 @@ impl PageTransport {
 
     /// Returns the bytes carried. Dropping the future ends the transfer, though a piece may still be landing.
     pub async fn carry(&self, peer: Peer, transfer: Transfer, memory: Arc<Memory>) -> io::Result<u64> {
+        self.carry_or(None, peer, transfer, memory).await
+    }
+
+    /// The same, but pages that are to be got take the `detour` if no connection can be made.
+    pub async fn carry_or(
+        &self,
+        detour: Option<Arc<Detour>>,
+        peer: Peer,
+        transfer: Transfer,
+        memory: Arc<Memory>,
+    ) -> io::Result<u64> {
         let (transport, mut task) = (self.clone(), JoinSet::new());
-        task.spawn_on(async move { transport.ask(&peer, &transfer, &memory).await }, self.thread());
+        task.spawn_on(async move { transport.ask(&peer, &transfer, &memory, detour).await }, self.thread());
         task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
     }
 
@@ -183,7 +201,13 @@ impl PageTransport {
         self.thread().spawn(async move { relay::feed(stream, &blob, offset, &shared.gentle).await });
     }
 
-    async fn ask(&self, peer: &Peer, transfer: &Transfer, memory: &Memory) -> io::Result<u64> {
+    async fn ask(
+        &self,
+        peer: &Peer,
+        transfer: &Transfer,
+        memory: &Memory,
+        detour: Option<Arc<Detour>>,
+    ) -> io::Result<u64> {
         if let Some(stream) = self.take_kept(&peer.node) {
             match self.ask_on(stream, peer, transfer, memory).await {
                 // The runner at the other end may have been replaced since.
@@ -191,7 +215,10 @@ impl PageTransport {
                 outcome => return outcome,
             }
         }
-        let mut stream = self.0.dial(peer).await?;
+        let mut stream = match (self.0.dial(peer).await, transfer, detour) {
+            (Err(_), Transfer::Get(epoch), Some(detour)) => return detour.fetch(*epoch, memory).await,
+            (dialled, ..) => dialled?,
+        };
         frame::write(&mut stream, &Purpose::Pages).await?;
         link::widen(&mut stream)?;
         self.ask_on(stream, peer, transfer, memory).await

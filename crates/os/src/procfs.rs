@@ -80,6 +80,11 @@ impl Stat {
         self.field(15) * TICK_NS
     }
 
+    /// Since boot.
+    pub fn start_ticks(&self) -> u64 {
+        self.field(22)
+    }
+
     pub fn threads(&self) -> u64 {
         self.field(20)
     }

@@ -29,6 +29,12 @@ pub fn cap_retransmit_timeout(socket: BorrowedFd, cap: Duration) -> io::Result<(
     if_known(set(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, cap.as_millis() as u32))
 }
 
+/// How often in a row TCP has asked in vain whether its peer's window is still closed.
+pub fn unanswered_probes(socket: BorrowedFd) -> u8 {
+    // That is the fourth byte of `tcp_info`.
+    get_at(socket, libc::IPPROTO_TCP, libc::TCP_INFO).map_or(0, |start| start.to_ne_bytes()[3])
+}
+
 /// On kernels that can, nobody may send a descriptor to this unix socket, or to those that it accepts.
 pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     if_known(set(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0))
@@ -98,10 +104,13 @@ fn if_known(outcome: io::Result<()>) -> io::Result<()> {
 
 /// `None` if the kernel lacks the option.
 fn get(socket: BorrowedFd, option: libc::c_int) -> Option<libc::c_int> {
+    get_at(socket, libc::SOL_SOCKET, option)
+}
+
+fn get_at(socket: BorrowedFd, level: libc::c_int, option: libc::c_int) -> Option<libc::c_int> {
     let (mut value, mut length) = (0, size_of::<libc::c_int>() as libc::socklen_t);
     // SAFETY: the pointers describe `value`.
-    let result =
-        unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, option, (&raw mut value).cast(), &mut length) };
+    let result = unsafe { libc::getsockopt(socket.as_raw_fd(), level, option, (&raw mut value).cast(), &mut length) };
     (result == 0).then_some(value)
 }
 

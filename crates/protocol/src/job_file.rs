@@ -35,6 +35,8 @@ pub enum Entry {
     },
     /// Each replaces the one before.
     Job(JobRow),
+    /// Its PID, and its start in clock ticks since boot. A copy of the file has no lock to show that the keeper lives.
+    Keeper(Pid, u64),
     Loss(Event),
     /// A process that died with the keeper.
     Unfinished(Event),

@@ -92,6 +92,12 @@ pub enum ToHost {
     Room,
     /// Answered by `Usages`.
     AskUsages,
+    /// Begins a transfer of this number, by which a frozen body's pages come home over the link.
+    BeginPages(u64, Epoch),
+    /// Each is answered by one `Pages`.
+    MorePages(u64),
+    /// The job's processes are on their way off hosts that are shutting down, so this one does not wait in vain.
+    Evacuating,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -131,6 +137,10 @@ pub enum ToHome {
     WantsRoom(u64),
     /// What each body has used by now. Unlike a report it is no sample for placement, which needs even intervals.
     Usages(Vec<(Epoch, Usage)>),
+    /// Repeated for as long as the host waits to be switched off or suspended. It needs no daemon at home.
+    ShuttingDown,
+    /// The next bytes of that transfer, or none at its end.
+    Pages(u64, #[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// Where a host stands with a file or a template.

@@ -393,6 +393,8 @@ pub enum FromRunner {
     Lifted(std::time::Duration),
     /// It has done so because it was blocked, and this is left of `Terms::for_blocked`.
     WasBlocked(LiftBudget),
+    /// Passes on `ToHost::Evacuating`.
+    Evacuating,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -423,6 +425,8 @@ pub struct Terms {
     pub is_urgent: bool,
     /// The node's owner is using every core, so that even sending guests away must take little.
     pub is_gentle: bool,
+    /// The node is about to be switched off or suspended.
+    pub is_shutting_down: bool,
     /// Its user's runners have together lifted the guests' idle priority for as long as they may.
     pub has_spent_lifts: bool,
     /// The lifts that its user's runners have for when they are blocked, on `CLOCK_MONOTONIC`.

@@ -36,7 +36,7 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
     tokio::task::spawn_local(answer_in_rounds(job.clone(), queue));
     let line = job.daemon.clone();
     tokio::task::spawn_local(job.identity.clone().follow_renewals(move |node| line.send(FromKeeper::AskRenewal(node))));
-    let evacuation = Arc::<Evacuation>::default();
+    tokio::task::spawn_local(Evacuation::run(job.clone()));
     loop {
         match daemon.recv().await {
             Incoming::Connected => {
@@ -44,7 +44,7 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
                 job.balancer.tell(|policy, _| policy.reconnected());
             }
             Incoming::Message(ToKeeper::Advice(advice), _) => {
-                evacuation.handle(&job, &advice);
+                hosts::note_address(&job, &advice);
                 job.balancer.advise(advice);
             }
             Incoming::Message(ToKeeper::SpareCores(cores), _) => job.reports.summary.note_demand(&job.processes, cores),

@@ -97,7 +97,8 @@ pub async fn run(
         is_flooded,
     };
     let Connection { shared, host, bytes, silence, .. } = &connection;
-    let redialler = Redialler { identity: &shared.identity, key: shared.key, peer: &host.peer, number, bytes };
+    let redialler =
+        Redialler { identity: &shared.identity, key: shared.key, peer: &|| host.latest_peer(), number, bytes };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
@@ -183,7 +184,8 @@ impl Connection {
                 self.pass_on(Incoming::Doubt);
             }
             // Or the start of a replay would depend on whether a reply happened to be on its way. This grants no lease.
-            if self.shared.is_logged && self.silence.lock().is_probe_due() {
+            // After a suspend it also tells the host that home's window is open again.
+            if self.silence.lock().is_probe_due() {
                 self.host.outbox.send_urgently(ToHost::Renewed {
                     asked_ns: None,
                     token,
@@ -245,6 +247,7 @@ impl Recipient for Connection {
                 let is_up_to_date = self.host.check_of_guests();
                 self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask, is_up_to_date)
             }
+            ToHome::Pages(number, bytes) => self.host.detour.on_piece(number, bytes),
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
             ToHome::News(epoch, News::Call(mut call)) => {
                 call.room = self.room.lock().take().map(|(room, _)| Occupancy(Box::new(room)).into());

@@ -1,6 +1,7 @@
 //! Handles on a linked host, and on one body there.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use parking_lot::Mutex;
 use roam_net::channel::Outbox;
+use roam_net::pages::Detour;
 use roam_os::clock::monotonic_ns;
 use roam_os::locked::Locked;
 use roam_protocol::clock::Stamp;
@@ -30,7 +32,11 @@ pub struct Host {
     pub guests: OnceLock<Box<dyn Guests>>,
     /// What the link thread has passed on, and has yet to be acted on.
     pub unheard: AtomicUsize,
+    /// As it was when the link was made.
     pub peer: Peer,
+    /// Where it takes new connections now. A reload can change its port.
+    pub address: Locked<SocketAddr>,
+    pub detour: Arc<Detour>,
     pub outbox: Outbox<ToHost>,
     pub cache: Arc<CacheClient>,
     /// One that was taken, and changes looked for, when the outbox had this count.
@@ -109,6 +115,8 @@ impl Host {
         Self {
             guests: OnceLock::new(),
             unheard: AtomicUsize::new(0),
+            address: Locked::new(peer.address),
+            detour: Arc::new(Detour::new(outbox.clone())),
             peer,
             outbox,
             cache,
@@ -126,6 +134,10 @@ impl Host {
             silence,
             users,
         }
+    }
+
+    pub fn latest_peer(&self) -> Peer {
+        Peer { address: self.address.get(), ..self.peer.clone() }
     }
 
     pub(super) fn set_up(&self, is_weaker: bool) {

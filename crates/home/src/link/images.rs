@@ -41,7 +41,7 @@ impl ImageCopy {
 
     pub fn copy_to(&self, host: &Arc<Host>, file: FileId) -> Self {
         let copy = Self::expect(host, self.image);
-        host.outbox.send(ToHost::CopyImage { image: self.image, file, from: self.host.peer.clone() });
+        host.outbox.send(ToHost::CopyImage { image: self.image, file, from: self.host.latest_peer() });
         copy
     }
 
@@ -91,7 +91,7 @@ impl StoredPages {
 
     /// What a host needs to restore them.
     pub fn sealed(&self) -> anyhow::Result<SealedPages> {
-        let holders: Vec<_> = self.in_reach().map(|copy| copy.host.peer.clone()).collect();
+        let holders: Vec<_> = self.in_reach().map(|copy| copy.host.latest_peer()).collect();
         anyhow::ensure!(!holders.is_empty(), "both copies of its image are lost too");
         Ok(SealedPages { file: self.file, key: self.key, holders })
     }

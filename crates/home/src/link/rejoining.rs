@@ -76,7 +76,7 @@ impl Vigil<'_> {
 pub struct Redialler<'a> {
     pub identity: &'a Identity,
     pub key: JobKey,
-    pub peer: &'a Peer,
+    pub peer: &'a (dyn Fn() -> Peer + Sync),
     /// That of the link.
     pub number: u64,
     pub bytes: &'a Resumable,
@@ -96,11 +96,11 @@ impl Redialler<'_> {
                     sleep(LOOK_PERIOD).await;
                 }
             };
-            let before = *health.borrow();
+            let (before, peer) = (*health.borrow(), (self.peer)());
             let dialled = tokio::select! {
                 biased;
                 () = needless => continue,
-                dialled = link::dial(self.identity, self.peer, Door::Runner(self.key)) => dialled,
+                dialled = link::dial(self.identity, &peer, Door::Runner(self.key)) => dialled,
             };
             let stream = match (dialled, before) {
                 (Ok(stream), _) => stream,
@@ -113,7 +113,7 @@ impl Redialler<'_> {
             match self.resume(stream, attempt).await {
                 Ok(()) => old = None,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => return error,
-                Err(error) => tracing::debug!(node = %self.peer.node, %error, "a link has not been resumed yet"),
+                Err(error) => tracing::debug!(node = %peer.node, %error, "a link has not been resumed yet"),
             }
         }
     }

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roam_os::locked::Locked;
+use roam_os::procfs::Stat;
+use roam_protocol::Pid;
 use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::local::KeeperSpec;
@@ -15,7 +17,7 @@ use roam_protocol::timeline::Timeline;
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking, spawn_local};
 
-/// Room for some 15,000 losses of ordinary processes.
+/// Room for some 15,000 losses of ordinary processes. Further ones have as much again, without their commands.
 const LOSS_LIMIT_BYTES: usize = 4 << 20;
 /// A row is written whenever the job has grown this much older, which makes about 150 in a month.
 const AGE_FACTOR: f64 = 1.08;
@@ -63,14 +65,25 @@ impl JobFile {
         let file = io::stdin().as_fd().try_clone_to_owned()?.into();
         let owner = Entry::Owner { uid: spec.uid, account: spec.key.uid(), boot: roam_os::procfs::boot_id() };
         let head = [owner, Entry::Job(spec.first_row())].map(encode).concat();
-        let writer = Arc::new(Mutex::new(Writer { file, head, unwritten: VecDeque::new() }));
+        let own = std::process::id() as i32;
+        let unwritten = VecDeque::from([encode(Entry::Keeper(Pid(own), Stat::of_process(own)?.start_ticks()))]);
+        let writer = Arc::new(Mutex::new(Writer { file, head, unwritten }));
         Ok(Self { writer, loss_bytes: Locked::new(0), seconds_at_last_row: Locked::new(0.0) })
     }
 
+    /// Names the keeper in the file. That starts a thread, so it has to wait until the keeper has its user's credentials.
+    pub fn sign(&self) {
+        self.add(None);
+    }
+
     pub fn add_loss(&self, loss: &Event) {
-        let line = encode(Entry::Loss(loss.clone()));
+        let mut loss = loss.clone();
+        if self.loss_bytes.get() > LOSS_LIMIT_BYTES {
+            (loss.command, loss.directory) = (None, None);
+        }
+        let line = encode(Entry::Loss(loss));
         self.loss_bytes.update(|bytes| bytes + line.len());
-        if self.loss_bytes.get() <= LOSS_LIMIT_BYTES {
+        if self.loss_bytes.get() <= 2 * LOSS_LIMIT_BYTES {
             self.add(Some(line));
         }
     }

@@ -23,7 +23,7 @@ pub const HEADING_LIMIT_BYTES: usize = 64;
 const PAGE: usize = 4096;
 const PIECE_BYTES: u64 = 256 << 10;
 /// A transfer that moves no piece for this long has failed.
-const STALL: Duration = Duration::from_secs(8);
+pub const STALL: Duration = Duration::from_secs(8);
 /// Sending at 1 Gbit/s takes a tenth of a core. A gentle sender takes one part in this many of the whole machine. That
 /// gets 800 MB away within a minute on one core, and at nearly the link's speed on eight.
 const GENTLE_SHARE: u32 = 56;

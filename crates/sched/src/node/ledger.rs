@@ -278,6 +278,7 @@ impl Ledger {
             reserve_bytes: self.limits().reserve_bytes,
             is_urgent: self.capacity.owner_is_nearly_out(),
             is_gentle: self.owner_needs_every_core(),
+            is_shutting_down: self.drain == Some(Pressure::Shutdown),
             ..Terms::default()
         }
     }

@@ -261,12 +261,10 @@ impl Process {
         let (live, next, transit) = (self.record.live(), self.record.next(), self.transit());
         transit.note_sending();
         match (live, next, transit.pages.take()) {
-            (Some(from), Some(to), _) => from.order(Order::SendPages { to: to.host.peer.clone(), epoch: to.epoch }),
-            (None, Some(to), Some(pages)) => {
-                transit.carry(transport, to.host.peer.clone(), Transfer::Put(to.epoch), pages, wakeup)
-            }
+            (Some(from), Some(to), _) => from.order(Order::SendPages { to: to.host.latest_peer(), epoch: to.epoch }),
+            (None, Some(to), Some(pages)) => transit.carry(transport, &to.host, Transfer::Put(to.epoch), pages, wakeup),
             (Some(from), None, Some(room)) => {
-                transit.carry(transport, from.host.peer.clone(), Transfer::Get(from.epoch), room, wakeup)
+                transit.carry(transport, &from.host, Transfer::Get(from.epoch), room, wakeup)
             }
             // They went with the image.
             _ => return Ok(Some(Event::Carried)),

@@ -12,12 +12,13 @@ use roam_protocol::image::{Image, Limits};
 use roam_protocol::link::{Change, Transfer};
 use roam_protocol::listing::MoveRow;
 use roam_protocol::rounds::Rounds;
-use roam_protocol::{Epoch, NodeId, Peer, Pid, ranges};
+use roam_protocol::{Epoch, NodeId, Pid, ranges};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::files::copies::MappedCopies;
+use crate::link::Host;
 use crate::memory::Snapshot;
 use crate::memory::template_copy::InheritedPages;
 
@@ -184,11 +185,12 @@ impl Transit {
     }
 
     /// Sends or fetches pages in the background.
-    pub fn carry(&mut self, transport: PageTransport, peer: Peer, transfer: Transfer, memory: Memory, wakeup: Wakeup) {
+    pub fn carry(&mut self, transport: PageTransport, host: &Host, transfer: Transfer, memory: Memory, wakeup: Wakeup) {
         let (carrying, memory) = self.carrying.insert((JoinSet::new(), Arc::new(memory)));
         let (memory, inherited) = (memory.clone(), self.inherited.take());
+        let (peer, detour) = (host.latest_peer(), host.detour.clone());
         carrying.spawn_local(async move {
-            let mut outcome = transport.carry(peer.clone(), transfer, memory.clone()).await;
+            let mut outcome = transport.carry_or(Some(detour), peer.clone(), transfer, memory.clone()).await;
             if let Some(inherited) = inherited.filter(|_| outcome.is_ok()) {
                 outcome = inherited.fill(memory, &transport, peer).await.and(outcome);
             }
