@@ -89,6 +89,12 @@ impl Shared {
         Err(io::ErrorKind::HostUnreachable.into())
     }
 
+    async fn dial_for_pages(&self, peer: &Peer) -> io::Result<Stream> {
+        let mut stream = self.dial(peer).await?;
+        frame::write(&mut stream, &Purpose::Pages).await?;
+        link::widen(&mut stream).map(|()| stream)
+    }
+
     async fn dial(&self, peer: &Peer) -> io::Result<Stream> {
         if self.shuns_loopback.load(Ordering::Relaxed) && is_loopback(peer.address.ip()) {
             return Err(io::Error::new(
@@ -215,12 +221,12 @@ impl PageTransport {
                 outcome => return outcome,
             }
         }
-        let mut stream = match (self.0.dial(peer).await, transfer, detour) {
-            (Err(_), Transfer::Get(epoch), Some(detour)) => return detour.fetch(*epoch, memory).await,
+        let stream = match (self.0.dial_for_pages(peer).await, transfer, detour) {
+            (Err(_), Transfer::Get(epoch), Some(detour)) => {
+                return detour.fetch(*epoch, |mut pages| async move { receive(&mut pages, memory).await }).await;
+            }
             (dialled, ..) => dialled?,
         };
-        frame::write(&mut stream, &Purpose::Pages).await?;
-        link::widen(&mut stream)?;
         self.ask_on(stream, peer, transfer, memory).await
     }
 

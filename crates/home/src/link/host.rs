@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ use crate::calls::direct::DirectCalls;
 use crate::files::watches::Changes;
 use crate::fscache::CacheClient;
 
+/// Then two hosts try to reach each other again, which can freeze a process for 8 s.
+const CUT_MEMORY: Duration = Duration::from_secs(300);
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Host {
@@ -37,6 +39,8 @@ pub struct Host {
     /// Where it takes new connections now. A reload can change its port.
     pub address: Locked<SocketAddr>,
     pub detour: Arc<Detour>,
+    /// When each other host last failed to send pages to this one.
+    cuts: Mutex<HashMap<NodeId, Instant>>,
     pub outbox: Outbox<ToHost>,
     pub cache: Arc<CacheClient>,
     /// One that was taken, and changes looked for, when the outbox had this count.
@@ -117,6 +121,7 @@ impl Host {
             unheard: AtomicUsize::new(0),
             address: Locked::new(peer.address),
             detour: Arc::new(Detour::new(outbox.clone())),
+            cuts: Mutex::default(),
             peer,
             outbox,
             cache,
@@ -138,6 +143,14 @@ impl Host {
 
     pub fn latest_peer(&self) -> Peer {
         Peer { address: self.address.get(), ..self.peer.clone() }
+    }
+
+    pub fn note_cut_from(&self, other: &NodeId) {
+        self.cuts.lock().insert(other.clone(), Instant::now());
+    }
+
+    pub fn is_cut_from(&self, other: &NodeId) -> bool {
+        self.cuts.lock().get(other).is_some_and(|at| at.elapsed() < CUT_MEMORY)
     }
 
     pub(super) fn set_up(&self, is_weaker: bool) {

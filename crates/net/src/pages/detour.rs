@@ -1,5 +1,6 @@
 //! Pages on their way home over the job's link, for when the host takes no new connection: its daemon may be down, or on
 //! another port. Home asks for each piece, so that calls wait behind few of them, and few wait in its memory.
+//! It can also pass them on, to a host that the first cannot reach.
 
 use std::collections::HashMap;
 use std::io;
@@ -7,15 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use roam_protocol::Epoch;
-use roam_protocol::link::{ToHome, ToHost};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+use roam_protocol::link::{ToHome, ToHost, Transfer};
+use roam_protocol::{Epoch, Peer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::PageTransport;
-use super::pieces::{Memory, STALL, receive, send};
+use super::pieces::{Memory, STALL, in_time, send};
 use crate::channel::Outbox;
+use crate::frame;
 
 const PIECE_BYTES: usize = 64 << 10;
 /// So many hold up the link's calls for 4 ms at 1 Gbit/s.
@@ -62,9 +65,13 @@ impl Detour {
         self.pieces.add(number, if bytes.len() <= PIECE_BYTES { bytes } else { Vec::new() })
     }
 
-    pub(super) async fn fetch(&self, epoch: Epoch, memory: &Memory) -> io::Result<u64> {
+    /// `read` is given what a connection for that body's pages would carry.
+    pub(super) async fn fetch<T, F>(&self, epoch: Epoch, read: impl FnOnce(DuplexStream) -> F) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
         static LAST_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let (number, (mut inlet, mut outlet)) = (LAST_NUMBER.fetch_add(1, Relaxed), duplex(PIECE_BYTES));
+        let (number, (mut inlet, outlet)) = (LAST_NUMBER.fetch_add(1, Relaxed), duplex(PIECE_BYTES));
         let mut pieces = self.pieces.open(number);
         self.outbox.send(ToHost::BeginPages(number, epoch));
         (1..PIECES_AHEAD).for_each(|_| self.outbox.send(ToHost::MorePages(number)));
@@ -77,14 +84,34 @@ impl Detour {
             std::future::pending().await
         };
         tokio::select! {
-            outcome = receive(&mut outlet, memory) => outcome,
+            outcome = read(outlet) => outcome,
             outcome = pour => outcome,
         }
     }
 }
 
-/// The host's end.
 impl PageTransport {
+    /// For home: takes the pages of the body `old` over its link, and gives them to `new`. Dropping the future ends that.
+    pub async fn pass_on(&self, detour: Arc<Detour>, old: Epoch, to: Peer, new: Epoch) -> io::Result<()> {
+        let (shared, mut task) = (self.0.clone(), JoinSet::new());
+        let pass_on = async move {
+            let mut stream = shared.dial_for_pages(&to).await?;
+            in_time(frame::write(&mut stream, &Transfer::Put(new))).await?;
+            let copy = |mut pages: DuplexStream| async move {
+                let mut bytes = vec![0; PIECE_BYTES];
+                while let count @ 1.. = in_time(pages.read(&mut bytes)).await? {
+                    in_time(stream.write_all(&bytes[..count])).await?;
+                    in_time(stream.flush()).await?;
+                }
+                in_time(frame::read::<()>(&mut stream, 0)).await
+            };
+            detour.fetch(old, copy).await
+        };
+        task.spawn_on(pass_on, self.thread());
+        task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
+    }
+
+    /// For the host, as is `more_pages`.
     pub fn begin_pages(&self, number: u64, memory: Option<Arc<Memory>>, outbox: Outbox<ToHome>) {
         let (shared, mut requests) = (self.0.clone(), self.0.detours.open(number));
         self.thread().spawn(async move {

@@ -147,7 +147,9 @@ impl Process {
             Err(refusal) => return self.conclude(cause, Err(refusal)).await,
         };
         let (epoch, reservation) = (self.job.next_epoch(), to.as_ref().map_or(0, |to| to.reservation));
+        let is_cut = self.record.is_away() && to.as_ref().is_some_and(|to| to.host.is_cut_from(&from));
         self.transit = Some(Box::new(Transit::new(epoch, cause, mode, from, reservation, [started, frozen_since])));
+        self.transit().passing_on = is_cut.then(Default::default);
         let next = to.map(|to| hosts::new_body(&to.host, &self.record, epoch));
         let first = self.record.copies.borrow_mut().begin(epoch, next.into());
         self.job.reports.update_timeline(&self.record);

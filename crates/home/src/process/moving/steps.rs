@@ -68,10 +68,23 @@ impl Process {
         let failure = |mail: &Mail| match mail {
             Mail::News(from, _) if !ends.contains(from) => None,
             Mail::News(_, News::Died(reason)) => Some(reason.clone()),
-            Mail::News(_, News::Step(of, Step::Failed(reason))) if *of == epoch => Some(reason.clone()),
+            Mail::News(from, News::Step(of, Step::Failed(reason))) if *of == epoch => {
+                self.suspect_cut(*from);
+                Some(reason.clone())
+            }
             _ => None,
         };
         self.record.inbox.borrow().iter().find_map(failure).map_or(Ok(()), |reason| Err(anyhow!(reason)))
+    }
+
+    /// If it was the old host that failed, in sending to the new one, the next move between them goes by way of home.
+    fn suspect_cut(&self, failed: Epoch) {
+        if let (Some(old), Some(new), Some(transit)) = (self.record.live(), self.record.next(), &self.transit)
+            && old.epoch == failed
+            && transit.is_sending()
+        {
+            new.host.note_cut_from(old.node());
+        }
     }
 
     async fn on_step(&mut self, from: Epoch, step: Step) -> NextEvent {
@@ -217,6 +230,7 @@ impl Process {
         if let Some(next) = &next {
             let (limits, source) =
                 (deputy::limits(&self.any_thread()?, self.program.wants_tiles)?, self.job.node_of(&self.record));
+            let source = if self.transit().passing_on.is_some() { self.job.home().clone() } else { source };
             let (transit, is_only_image) = (self.transit(), !is_round && image.revision.is_none());
             let changes = if is_only_image { transit.take_changes(FEW_BYTES).await? } else { Vec::new() };
             let pages = match transit.pages.take_if(|pages| is_only_image && ranges::bytes(&pages.ranges) <= FEW_BYTES)
@@ -258,9 +272,19 @@ impl Process {
     pub async fn send_pages(&mut self) -> NextEvent {
         point("built", self.pid).await;
         let (transport, wakeup) = (self.job.transport.clone(), self.record.wakeup.clone());
+        let record = self.record.clone();
         let (live, next, transit) = (self.record.live(), self.record.next(), self.transit());
         transit.note_sending();
         match (live, next, transit.pages.take()) {
+            (Some(from), Some(to), _) if let Some(tasks) = &mut transit.passing_on => {
+                let (detour, old, peer, new) = (from.host.detour.clone(), from.epoch, to.host.latest_peer(), to.epoch);
+                tasks.spawn_local(async move {
+                    if let Err(error) = transport.pass_on(detour, old, peer, new).await {
+                        let failure = Step::Failed(format!("passing its memory on: {error}"));
+                        record.post(Mail::News(new, News::Step(new, failure)));
+                    }
+                });
+            }
             (Some(from), Some(to), _) => from.order(Order::SendPages { to: to.host.latest_peer(), epoch: to.epoch }),
             (None, Some(to), Some(pages)) => transit.carry(transport, &to.host, Transfer::Put(to.epoch), pages, wakeup),
             (Some(from), None, Some(room)) => {

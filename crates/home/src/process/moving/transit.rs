@@ -85,6 +85,8 @@ pub struct Transit {
     pub halt_by: Option<Instant>,
     pub failure: Option<anyhow::Error>,
     pub cause: Cause,
+    /// Set if its two hosts cannot reach each other, so that home passes the pages on.
+    pub passing_on: Option<JoinSet<()>>,
     from: NodeId,
     carrying: Option<(JoinSet<io::Result<u64>>, Arc<Memory>)>,
     sending_since: Option<Instant>,
@@ -135,6 +137,7 @@ impl Transit {
             failure: None,
             cause,
             from,
+            passing_on: None,
             carrying: None,
             sending_since: None,
             bytes: 0,
@@ -163,6 +166,10 @@ impl Transit {
 
     pub fn note_sending(&mut self) {
         self.sending_since = Some(Instant::now());
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.sending_since.is_some()
     }
 
     pub fn note_sent(&mut self, bytes: u64) {
