@@ -150,7 +150,7 @@ impl Daemon {
                 {
                     saved.losses.into_iter().for_each(|loss| self.history.borrow_mut().keep(user, loss));
                     self.history.borrow_mut().keep_unfinished(user, saved.unfinished);
-                    self.finish_job(user, saved.row, Some(saved.bytes));
+                    self.finish_job(user, saved.row, saved.has_end.then_some(saved.bytes));
                 }
             }
         }
