@@ -9,7 +9,7 @@ After a `chdir`, the command that `roam events --lost` offered succeeded with an
 The folder and arguments were read at the time of the loss.
 
 ## Fix
-They are read at the stop after `exec`, before the program has run. Forks share their parent's. The roll of unfinished processes uses the same.
+They are read at the stop after `exec`, before the program has run. A mere fork [has none](lost-fork-reruns-job.md). The roll of unfinished processes uses the same.
 
 ## Test
 `tests/cases/lost-command-altered`.

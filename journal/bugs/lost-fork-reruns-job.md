@@ -1,15 +1,18 @@
-# The command on record for a lost fork runs its whole job again
+# The command on record for a lost fork ran its whole job again
 
 Found by a model checking clients' records.
 
 ## How it showed
-A script forked three workers, and one was lost. `roam events --lost` gave `cd /home && sh job` for it. That ran all three, and left the results 1 1 2 2 3.
+For one of three forked workers, `roam events --lost` offered the whole script. That left the results 1 1 2 2 3.
 
 ## Cause
-`invocation` (`home/src/report/roll.rs`) takes the arguments that a process has, which for a fork are its parent's.
+A fork has its parent's arguments. The first fix of [lost-command-altered](lost-command-altered.md) kept that, which was a wrong guess.
 
-## Not fixed
-It is open. A process that has made no exec of its own has no such command, and should be named as a fork of its parent.
+## Fix
+Only a process that has made an `exec` has a command on record.
 
 ## Test
-`tests/cases/lost-fork-reruns-job`, which is expected to fail.
+`tests/cases/lost-fork-reruns-job`.
+
+## Cost
+A lost worker of a pool is listed without a command.

@@ -113,5 +113,5 @@ fn start_over_as(program: &OwnedFd) -> io::Error {
     if words == ["undrain", "--resume"] {
         words = vec![if roam_daemon::is_drained_for_good() { "drain" } else { "undrain" }.into()];
     }
-    roam_os::inherit::exec(Command::new(path).arg0(name).args(words))
+    roam_os::inherit::exec(crate::run::restore_preload(&mut Command::new(path)).arg0(name).args(words))
 }

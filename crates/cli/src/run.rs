@@ -279,13 +279,19 @@ impl Run {
 /// Only a process with one thread can be seized or confined, and a preloaded library may have started another. This program
 /// then starts again without those libraries, and leaves them to the command.
 fn shed_threads(program: &mut Command) -> Result<()> {
-    if let Some(libraries) = env::var_os(PRELOAD.1) {
-        program.env(PRELOAD.0, libraries).env_remove(PRELOAD.1);
-    }
+    restore_preload(program);
     let Some(libraries) = env::var_os(PRELOAD.0).filter(|_| OneThread::check().is_err()) else { return Ok(()) };
-    let (mut again, mut arguments) = (Command::new(env::current_exe()?), env::args_os());
+    let (mut again, mut arguments) = (Command::new("/proc/self/exe"), env::args_os());
     again.arg0(arguments.next().unwrap_or_default()).args(arguments).env_remove(PRELOAD.0).env(PRELOAD.1, libraries);
     Err(roam_os::inherit::exec(&mut again)).context("starting again without $LD_PRELOAD")
+}
+
+/// Undoes what `shed_threads` has done to the environment.
+pub fn restore_preload(program: &mut Command) -> &mut Command {
+    match env::var_os(PRELOAD.1) {
+        Some(libraries) => program.env(PRELOAD.0, libraries).env_remove(PRELOAD.1),
+        None => program,
+    }
 }
 
 fn ask_to_run(command: &str, options: &mut RunOptions) -> Result<Reply> {
@@ -331,11 +337,17 @@ fn refuse_links(given: &Path, folders: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-/// Each link on a path, with the real paths of its folder and its target.
+/// Each link that a path passes through, also by way of another, with the real paths of its folder and its target.
 fn links_on(path: &Path) -> Result<Vec<(PathBuf, PathBuf, PathBuf)>> {
     let path: PathBuf = env::current_dir()?.join(path).components().collect();
     let links = path.ancestors().filter(|it| it.is_symlink()).filter_map(|it| Some((it, it.parent()?)));
-    links.map(|(link, parent)| Ok((link.into(), parent.canonicalize()?, link.canonicalize()?))).collect()
+    let mut found = Vec::new();
+    for (link, parent) in links {
+        // This fails for a circle.
+        found.push((link.into(), parent.canonicalize()?, link.canonicalize()?));
+        found.extend(links_on(&parent.canonicalize()?.join(link.read_link()?))?);
+    }
+    Ok(found)
 }
 
 fn parse_memory(text: &str) -> Result<u64, String> {

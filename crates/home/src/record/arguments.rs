@@ -1,6 +1,5 @@
 //! A process's arguments, which are in its memory. A thread that waits for a file server may hold the lock on that.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -20,23 +19,19 @@ impl Record {
             .map_or_else(|| self.timeline.borrow().command().to_owned(), |arguments| arguments.listed())
     }
 
-    /// What it takes to run its program again.
+    /// What it takes to run its program again. A mere fork has none, since its parent's would do its siblings' work too.
     pub fn invocation(&self) -> Invocation {
-        Invocation::clone(&self.invocation.lock())
+        self.invocation.lock().clone()
     }
 
     /// For a program that has yet to run, and so to change its folder or title. Returns its command line.
     pub fn note_invocation(&self) -> String {
         let (arguments, folder) = (Arguments::of(self.pid.0), Task::of(self.pid.0).and_then(|it| it.read_link("cwd")));
-        *self.invocation.lock() = Arc::new(Invocation {
+        *self.invocation.lock() = Invocation {
             command: arguments.exact().map(|words| words.map(quoted).collect::<Vec<_>>().join(" ")),
             directory: folder.ok().and_then(|path| path.into_os_string().into_string().ok()),
-        });
+        };
         arguments.listed()
-    }
-
-    pub fn inherit_invocation(&self, parent: &Self) {
-        *self.invocation.lock() = parent.invocation.lock().clone();
     }
 
     fn read_arguments(&self, stat: Option<&Stat>) -> Option<Arguments> {

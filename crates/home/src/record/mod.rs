@@ -70,8 +70,8 @@ pub struct Record {
     /// Only while it is a deputy. Locked while the thread comes or goes, which another process's task may ask for.
     pub spare: Mutex<Option<Spare>>,
     sampler: Sampler,
-    /// The folder and arguments with which its program began. Its forks share them.
-    invocation: parking_lot::Mutex<std::sync::Arc<Invocation>>,
+    /// The folder and arguments with which its program began.
+    invocation: parking_lot::Mutex<Invocation>,
     /// A read of its arguments that has not ended.
     slow_arguments: parking_lot::Mutex<Option<mpsc::Receiver<procfs::Arguments>>>,
 }

@@ -159,7 +159,6 @@ impl Process {
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
-        process.record.inherit_invocation(&self.record);
         process.program = self.program.fork(self.pid, child);
         Ok(Some(process))
     }
