@@ -11,5 +11,7 @@ It failed 4 runs of 4, and under `--shuffle 15` on a link with no delay too. It 
 ## Cause
 By reading: the interrupt of a halt ends the kernel's lingering, and `close` then returns 0. It cannot be made again, so a move would have to wait for it, as `await_queues` does for a semaphore.
 
-## State
-Open. `tests/cases/moved-cuts-linger` shows it, and is expected to fail.
+## Fix
+That of [moved-in-fifo-open](moved-in-fifo-open.md), with the same cost and the same remainder.
+
+`tests/cases/moved-cuts-linger` shows it.

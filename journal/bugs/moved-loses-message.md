@@ -12,5 +12,7 @@ It failed 4 runs of 4. It is right without the move, which the case checks. Unde
 ## Cause
 By reading: a move takes the thread out of its call for the whole stop, and the call is made again afterwards. `roam_abi::queues` lists the waits whose absence others can see, and has only semaphores and `EPOLLEXCLUSIVE`.
 
-## State
-Open. `tests/cases/moved-loses-message` shows it, and is expected to fail.
+## Fix
+That of [moved-in-fifo-open](moved-in-fifo-open.md), with the same cost and the same remainder. The form with a terminal whose master closes was not tried.
+
+`tests/cases/moved-loses-message` shows it.

@@ -26,8 +26,11 @@ With `SA_NODEFER` and a fast timer it died of SIGSEGV instead, with a frame on i
 **What failed.** The first version passed its cases. But of 13 programs with fast timers under `--shuffle` on five crowded cores, seven died. It forgot a handler as soon as its process was let go at home, where the thread could still wait for a core.
 And it parked a thread only after two deliveries, and took a withdrawn call for a sign of life, so each return from a handler still added a frame.
 
+A control run then showed the same death with no move at all: on two crowded cores, 4 of 4 programs died under `--on home`, and none natively. The stop for one tick had outlasted the timer's period.
+So at home, too, a tick is dropped if it finds its thread at the first instruction of its handler. After that, 0 of 4 died in each of four ways of running: natively, at home, away and shuffled.
+
 **What is left.** A process still dies if it loses its link after its handler has made a call but before it has set itself again, and then gets a signal that is no tick of a repeating timer. A process that is stopped at that point dies natively too.
 
 **Cost.** The calls between such a handler's start and its `sigaction` are served by the process's task, not by a link thread. A handler that makes no call soon costs a few small messages. One with `SA_NODEFER` costs two more stops, and if it leaves by a jump and makes no call, the next signal waits for about 20 ms. None of this was measured.
 
-**Tests.** `tests/cases/one-use-handler-in-outage`, `one-use-handler-at-image` and `late-handlers`.
+**Tests.** `tests/cases/one-use-handler-in-outage`, `one-use-handler-at-image`, `one-use-handler-at-home` and `late-handlers`.

@@ -11,5 +11,7 @@ It failed 4 runs of 4. The same program is right without roam, and under roam at
 ## Cause
 By reading: `settle` (`host/src/body/parking.rs`) winds a short `getrandom` back to its start at every stop, also at one for a handler. There it should return its count.
 
-## State
-Open. `tests/cases/random-under-timer` shows it, and is expected to fail.
+## Fix
+A stop for a handler or a CPU timer leaves the short count as the result. Any other stop still makes the call again. It costs nothing.
+
+`tests/cases/random-under-timer` shows it.

@@ -135,7 +135,7 @@ async fn move_now(job: &Arc<Job>, record: &Record, destination: Destination) -> 
     };
     let (asker, outcome) = oneshot::channel();
     if job.record(record.pid).is_some() {
-        record.post(Mail::Move(MoveOrder { to, reason: "its user moved it".to_owned(), asker: Some(asker) }));
+        record.post(Mail::Move(MoveOrder { to, reason: MoveOrder::BY_USER.to_owned(), asker: Some(asker) }));
     } else {
         drop(asker);
     }

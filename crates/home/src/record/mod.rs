@@ -120,6 +120,10 @@ pub struct MoveOrder {
     pub asker: Option<oneshot::Sender<Result<MoveRow, String>>>,
 }
 
+impl MoveOrder {
+    pub const BY_USER: &str = "its user moved it";
+}
+
 #[derive(Default)]
 pub struct Facts {
     pub moves: u64,

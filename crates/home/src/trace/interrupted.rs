@@ -320,6 +320,7 @@ impl Interrupted {
         } else if self.done > 0 {
             let whole = Transfer::new(thread, nr, args);
             let rest = whole.rest(done).map(|rest| rest.continuing(done));
+            let rest = rest.map(|rest| whole.with_later_buffers(rest, done, &mut resumed.borrowed).unwrap_or(rest));
             (registers.orig_rax, args) =
                 rest.map_or((libc::SYS_sched_yield as u64, args), |it| (it.nr as u64, it.args));
             let is_in_message = whole.nr == libc::SYS_sendmmsg && rest.is_some_and(|rest| rest.nr != whole.nr);

@@ -90,6 +90,23 @@ pub fn may_hold_mappings(thread: &Tracee) -> bool {
         && !waits_in(thread, &USERFAULT_WAITS)
 }
 
+/// What the thread waits for, if others would miss it there during an interruption, or it could not wait again afterwards.
+pub fn visible_wait(thread: &Tracee) -> Option<&'static str> {
+    const LINGERS: &str = "for its socket to close";
+    const WAITS: [(&[&str], &str); 3] = [
+        (&["wait_for_partner", "fifo_open"], "to open a named pipe"),
+        (&["do_msgrcv", "do_msgsnd", "wq_sleep", "do_mq_timed"], "at a message queue"),
+        (&["sk_stream_wait_close"], LINGERS),
+    ];
+    let place = own_text(thread, "wchan")?;
+    // Many waits of sockets go by this name.
+    let closes = |(nr, args)| roam_abi::filter::closed_descriptors(nr, &args).is_some();
+    if place.starts_with("wait_woken") && blocked_call_with_arguments(thread).is_some_and(closes) {
+        return Some(LINGERS);
+    }
+    WAITS.iter().find(|(names, _)| names.iter().any(|name| place.starts_with(name))).map(|(_, what)| *what)
+}
+
 fn waits_in(thread: &Tracee, names: &[&str]) -> bool {
     own_text(thread, "wchan").is_some_and(|place| names.iter().any(|name| place.starts_with(name)))
 }

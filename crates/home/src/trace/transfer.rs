@@ -13,17 +13,19 @@ use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
 use libc::{SYS_pwrite64, SYS_pwritev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr};
-use roam_abi::cpu::{PAGE, words_of};
+use roam_abi::cpu::{PAGE, bytes_of, words_of};
 use roam_os::procfs::{self, Fields};
 use roam_os::sockets::low_water_mark;
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
+use roam_stub::layout::ZONE;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, Statx};
 use rustix::net::SocketType;
 use rustix::net::sockopt::{self, Timeout};
 
 use super::fuse;
+use super::spare_memory::Borrowed;
 use super::terminal::RawRead;
 
 /// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
@@ -114,6 +116,29 @@ impl<'a> Transfer<'a> {
             }
         }
         Some(Self { args, ..self })
+    }
+
+    /// Makes the `rest` of a `writev` one call again, since a pipe keeps the bytes of two calls apart. That changes a vector, which
+    /// no other thread may be using.
+    pub fn with_later_buffers(self, rest: Self, done: u64, borrowed: &mut Borrowed) -> Option<Self> {
+        let [descriptor, vectors, count, ..] = self.args;
+        let is_alone = || ZONE.contains(&vectors) || self.thread.status().is_ok_and(|it| it.number("Threads", 10) == 1);
+        let is_uncut = || self.rest(MOST_BYTES - 1).is_none();
+        (matches!(self.nr, SYS_writev | SYS_pwritev2) && rest.nr == SYS_write && is_uncut() && is_alone())
+            .then_some(())?;
+        let [vectors, count] = self.skip_vectors([vectors, count], done, borrowed)?;
+        Some(Self { nr: SYS_writev, args: [descriptor, vectors, count, 0, 0, 0], ..self })
+    }
+
+    /// Makes its vectors, of which this is the address and the count, begin at byte `done`.
+    pub fn skip_vectors(self, [vectors, count]: [u64; 2], done: u64, borrowed: &mut Borrowed) -> Option<[u64; 2]> {
+        let mut into = done;
+        let mut buffers = (0..).zip(self.buffers()?);
+        let (index, (start, len)) =
+            buffers.find(|(_, (_, len))| into.checked_sub(*len).map(|left| into = left).is_none())?;
+        let vector = vectors + index * size_of::<libc::iovec>() as u64;
+        borrowed.replace(self.thread, vector, &bytes_of(&[start + into, len - into]))?;
+        Some([vector, count - index])
     }
 
     /// The address and length of each piece of its buffers from byte `done` on, as far as one call goes.

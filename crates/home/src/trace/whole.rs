@@ -148,13 +148,8 @@ impl WholeCall {
     ) -> Option<()> {
         let header = self.args[1];
         let [_, name_len, vectors, count, control, used, _]: Header = thread.read_words(header).ok()?;
-        let mut into = done;
-        let mut buffers = (0..).zip(self.transfer(thread).buffers()?);
-        let (index, (start, len)) =
-            buffers.find(|(_, (_, len))| into.checked_sub(*len).map(|left| into = left).is_none())?;
-        let vector = vectors + index * size_of::<libc::iovec>() as u64;
-        borrowed.replace(thread, vector, &bytes_of(&[start + into, len - into]))?;
-        borrowed.replace(thread, header, &bytes_of(&[0, name_len, vector, count - index]))?;
+        let [vectors, count] = self.transfer(thread).skip_vectors([vectors, count], done, borrowed)?;
+        borrowed.replace(thread, header, &bytes_of(&[0, name_len, vectors, count]))?;
         if used > 0 {
             provisional.replace(thread, control, &vec![0; used.min(PAGE) as usize])?;
         }

@@ -192,6 +192,8 @@ impl Body {
         }
         let is_allocation = status == Status::Seccomp && self.is_allocation(registers.orig_rax, &registers.args());
         let (session, thread) = (self.session.clone(), self.thread(tid)?);
+        let is_for_signal =
+            matches!(status, Status::Signal(it) if it == PROXY_SIGNAL || cpu_timers::SIGNALS.contains(&it));
         let wait_key = if let State::InFutex(waiting) = &thread.state { waiting.key } else { None };
         registers = match (std::mem::replace(&mut thread.state, State::Parked), registers.call()) {
             (State::InFutex(waiting), _) => waiting.conclude(&registers, &session.clock, &mut thread.unfinished),
@@ -213,8 +215,8 @@ impl Body {
                 }
                 registers.before_call(nr)
             }
-            // Cut short by this very stop, and as good as new if made again.
-            (_, Some(nr)) if nr == libc::SYS_getrandom as u64 && registers.rax < registers.rsi => {
+            // Cut short by this very stop, and as good as new if made again. For a signal it returns its count, or a timer would never let it end.
+            (_, Some(nr)) if nr == libc::SYS_getrandom as u64 && registers.rax < registers.rsi && !is_for_signal => {
                 registers.before_call(nr)
             }
             _ => registers.outside_call(),

@@ -137,6 +137,7 @@ impl Process {
         let halted = async {
             self.check_move(&node)?;
             point("reserved", self.pid).await;
+            self.check_waits_for(&cause)?;
             let frozen_since = Instant::now();
             self.halt_for_move().await.map_err(|error| anyhow!(Delay(format!("{error:#}"))))?;
             // It may have exec'd, or pinned itself, on the way to the halt.

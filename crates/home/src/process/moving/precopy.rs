@@ -75,6 +75,7 @@ impl Process {
         if self.transit().halt_by.take_if(|by| !is_lent || *by <= Instant::now()).is_none() {
             return Ok(None);
         }
+        self.transit.iter().try_for_each(|transit| self.check_waits_for(&transit.cause))?;
         self.transit().note_freeze();
         self.halt_for_move().await?;
         self.check_round()?;
@@ -113,6 +114,10 @@ impl Process {
 
     /// Keeps a process at home from outrunning its pre-copy.
     pub async fn throttle(&mut self) -> anyhow::Result<()> {
+        if self.check_waits().is_err() {
+            self.stop_precopy();
+            return self.release_all().await;
+        }
         // A thread that cannot be stopped is not writing either.
         if let (Ok(()), Ok(leader), Some(transit)) = (self.halt().await, self.any_thread(), &mut self.transit)
             && let Some(precopy) = &mut transit.precopy

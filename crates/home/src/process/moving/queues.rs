@@ -4,12 +4,33 @@ use roam_abi::queues;
 use roam_os::task::Task;
 use tokio::time::Instant;
 
+use super::transit::Cause;
 use crate::calls::slot::Slot;
 use crate::process::Process;
-use crate::trace::obstacles;
+use crate::record::MoveOrder;
 use crate::trace::views::BlockedCall;
+use crate::trace::{obstacles, servers};
 
 impl Process {
+    /// Fails if a thread is in a wait that may last for ever and in which others can see it, unless its process has to leave its host.
+    pub(super) fn check_waits_for(&self, cause: &Cause) -> anyhow::Result<()> {
+        let is_optional = match cause {
+            Cause::Order { reason, asker: Some(_), .. } => reason == MoveOrder::BY_USER,
+            Cause::Order { asker: None, .. } => self.job.spec.options.shuffle_ms.is_some(),
+            Cause::Image => true,
+            Cause::Recall(_) => false,
+        };
+        if is_optional || !self.record.is_away() { self.check_waits() } else { Ok(()) }
+    }
+
+    pub(super) fn check_waits(&self) -> anyhow::Result<()> {
+        let running = self.threads.values().filter(|thread| !thread.is_held() && !thread.is_parked());
+        let mut in_calls = running.filter(|thread| thread.slot.as_ref().is_none_or(|slot| slot.posted.is_some()));
+        in_calls
+            .find_map(|thread| servers::visible_wait(&thread.tracee))
+            .map_or(Ok(()), |what| anyhow::bail!("it is waiting {what}"))
+    }
+
     /// Returns when a halt would interrupt no such wait. Those of a deputy are brief, and one at home makes this fail.
     pub async fn await_queues(&mut self) -> anyhow::Result<()> {
         let is_queued = |slot: &mut Slot| {

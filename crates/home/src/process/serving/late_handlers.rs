@@ -10,7 +10,7 @@
 use std::io;
 use std::time::Duration;
 
-use roam_abi::cpu::{SignalInfo, frame, signal_bit};
+use roam_abi::cpu::{Registers, SignalInfo, frame, signal_bit};
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::CoreTimes;
 use roam_os::tracee::Tracee;
@@ -119,9 +119,24 @@ impl Process {
     }
 
     /// The same for the one that a thread has stopped for.
-    pub fn has_stopped_for_merged(&mut self, tid: Pid, sets: &SignalSets) -> io::Result<bool> {
+    pub(super) fn has_stopped_for_merged(&mut self, tid: Pid, sets: &SignalSets) -> io::Result<bool> {
         let tracee = self.thread(tid)?.tracee.clone();
         Ok(!self.program.spent_handlers.is_empty() && self.merges(tracee.signal_info()?, sets))
+    }
+
+    /// The same for a native thread. A timer goes on as soon as its tick has been taken, and the stop for that may outlast its period.
+    pub fn merges_at_home(&mut self, tid: Pid, signal: i32, sets: &SignalSets) -> io::Result<bool> {
+        let (tracee, all) = (self.thread(tid)?.tracee.clone(), &mut self.program.spent_handlers);
+        if sets.action(signal) == Action::Handle {
+            all.forget(signal);
+        } else if all.0.iter().all(|spent| spent.signal != signal)
+            && unbegun_handler(&tracee.registers()?) == Some(signal)
+        {
+            all.add(tid, tracee.signal_info()?, true);
+            let spot = Spot::of(&tracee)?;
+            all.0.iter_mut().filter(|spent| spent.signal == signal).for_each(|spent| spent.released_at = Some(spot));
+        }
+        self.has_stopped_for_merged(tid, sets)
     }
 
     /// Drops those that are pending. Every thread is parked.
@@ -162,8 +177,7 @@ impl Process {
         let tracee = self.thread(tid)?.tracee.clone();
         let (registers, is_own, all) = (tracee.registers()?, self.is_own_thread(tid), &mut self.program.spent_handlers);
         all.0.retain_mut(|spent| spent.tid != tid || spent.released_at.take().is_none_or(|spot| spot.holds(&tracee)));
-        let has_fresh_frame = registers.rdx == registers.rsp.wrapping_add(frame::CONTEXT) && registers.rax == 0;
-        if let (true, signal @ 1..=64) = (has_fresh_frame && is_own, registers.rdi as i32)
+        if let Some(signal) = unbegun_handler(&registers).filter(|_| is_own)
             && all.0.iter().all(|spent| spent.signal != signal)
             && let disposition = Disposition::of(&tracee, signal)?
             && disposition.action != Action::Handle
@@ -214,6 +228,12 @@ impl Process {
             slot.repeat = Repeat::Awaited { until_ns: 0, next_look: Instant::now() };
         }
     }
+}
+
+/// The signal at whose handler's first instruction a thread stands.
+fn unbegun_handler(registers: &Registers) -> Option<i32> {
+    let has_fresh_frame = registers.rdx == registers.rsp.wrapping_add(frame::CONTEXT) && registers.rax == 0;
+    Some(registers.rdi as i32).filter(|signal| has_fresh_frame && (1..=64).contains(signal))
 }
 
 fn is_tick(info: SignalInfo) -> bool {

@@ -171,10 +171,7 @@ impl Process {
         }
         let sets = SignalSets::of(&tracee)?;
         let disposition = sets.disposition(signal);
-        if disposition.action == Action::Handle {
-            self.program.spent_handlers.forget(signal);
-        }
-        if self.has_stopped_for_merged(tid, &sets)?
+        if self.merges_at_home(tid, signal, &sets)?
             || self.cpu_watch.is_repeat(&tracee, signal)?
             || self.put_aside(tid, disposition.action, is_asleep)?
         {
