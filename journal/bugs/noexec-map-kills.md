@@ -1,15 +1,13 @@
-# A host grants PROT_EXEC on a noexec mount
+# `mprotect` on a `noexec` mount stranded a guest
 
-Found by a model testing the core.
+**Found by** a model testing the core.
 
-## How it showed
-On a host, mprotect grants PROT_EXEC for a file on a noexec mount, which natively it refuses. The process can then never come
-home: at its next call that needs home it hangs for 20 s and ends by SIGPWR, with no fault.
+**How it showed.** A host granted `PROT_EXEC`. Every return then failed, and the process ended by SIGPWR.
 
-It failed 4 runs of 4. The same program is right without roam, and under roam at home; the case checks both.
+**Cause.** `mprotect` ran in the body, on a copy that may be executed.
 
-## Cause
-`mprotect` runs in the body, on a copy of the file that may be executed. The image does not say that home's mapping lacks `VM_MAYEXEC`. At the return `memory::refresh` fails with "mprotect: Permission denied".
+**Fix.** With `PROT_EXEC` the call goes to the runner, which sends the process home if a mapped file would newly become executable. To keep at home every process that maps such a file would have caught most users of `/dev/shm`.
 
-## State
-Open. `tests/cases/noexec-map-kills` shows it, and is expected to fail.
+**Cost.** Each `mprotect` with `PROT_EXEC` takes a trip to the runner, of 10 to 25 µs. The kernel can no longer cache the filter's verdict on the others, so the unit test of that names `mincore` in its place.
+
+**Test.** `tests/cases/noexec-map-kills`.

@@ -6,7 +6,7 @@
 
 **Cause.** The view was made from the host's last report. The first guess, that the stub's counts were not collected, was wrong: each turn does that.
 
-**Fix.** The keeper asks the host, as for the other views.
+**Fix.** The keeper asks the host, as for the other views. What remains: a host counts reads for the process, so a thread's own `io` lacks them (`thread-reads-uncounted`).
 
 **Cost.** A trip for each reading of a guest's `io`.
 

@@ -1,15 +1,13 @@
-# A populated private mapping follows its file on a host
+# A populated mapping followed its file
 
-Found by a model testing the core.
+**Found by** a model testing the core.
 
-## How it showed
-A writable private mapping that is made with MAP_POPULATE is a copy of the file as it was then. If it is made on a host, later
-writes to the file change that copy, so a program that loads its input this way computes on other bytes, and nothing says so.
+**How it showed.** A guest mapped a file privately with `MAP_POPULATE`, rewrote the file, and found the new bytes in its copy.
 
-It failed 4 runs of 4. The same program is right without roam, and under roam at home; the case checks both.
+**Cause.** The flag was taken for advice. For a writable private mapping, Linux populates by copying each page.
 
-## Cause
-`HINTS` in `host/src/body/calls/mappings.rs` takes `MAP_POPULATE` for advice, and drops it. For a writable private mapping Linux populates by write faults, which copy every page. The deferred path (`deferred/maps.rs`) uses the same list.
+**Fix.** The call table sends such a call home. To populate on the host would leave a moment between the deputy's `mmap` and the copying, in which a move could come.
 
-## State
-Open. `tests/cases/populated-map-changes` shows it, and is expected to fail.
+**Cost.** A trip home, and the pages travel as the process's own.
+
+**Test.** `tests/cases/populated-map-changes`.

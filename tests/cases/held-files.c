@@ -2,6 +2,7 @@
  *   unlink, rename   takes its name, and fails unless the disk has that much more room at once
  *   lease            takes a write lease on it
  *   wait             looks at the folder `lock`, and waits for the file `end`, with `input` closed
+ *   poll             the same, but reads `input` again once there is a file `moved`, and renames that to `closed`
  *   keep             the same with `input` open, which it reads now and then. It prints a sum of its bytes
  * `watch NAME` only waits for inotify to tell of the end of that file. */
 #include <fcntl.h>
@@ -48,11 +49,16 @@ int main(int count, char **words) {
         close(file);
     }
     if (!strcmp(words[1], "lease")) return fcntl(open("input", O_RDONLY), F_SETLEASE, F_WRLCK) != 0;
-    if (!strcmp(words[1], "wait") || !strcmp(words[1], "keep")) {
+    int polls = !strcmp(words[1], "poll");
+    if (polls || !strcmp(words[1], "wait") || !strcmp(words[1], "keep")) {
         int kept = strcmp(words[1], "keep") ? -1 : open("input", O_RDONLY);
         if (stat("lock", &lock) || close(creat("ready", 0644))) return 2;
         do {
             if (kept >= 0 && sum_of(kept) != sum) return 1;
+            if (polls && !access("moved", F_OK)) {
+                int file = open("input", O_RDONLY);
+                if (sum_of(file) != sum || close(file) || close(open("input", O_RDONLY)) || rename("moved", "closed")) return 2;
+            }
             usleep(200000);
         } while (access("end", F_OK));
         return printf("%lx\n", sum) < 0;

@@ -58,10 +58,11 @@ const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
 
 /// What the stub may call besides. A hostile guest can jump to the gate, so each of these must be harmless in a sandbox
 /// with an empty root, in which only read-only cached files are open.
-const GATE_CALLS: [u32; 14] = [
+const GATE_CALLS: [u32; 15] = [
     __NR_clock_gettime,
     __NR_getrusage,
     __NR_pread64,
+    __NR_mprotect,
     __NR_munmap,
     __NR_mremap,
     __NR_msync,
@@ -343,12 +344,14 @@ pub fn cpu_count() -> Vec<Instruction> {
 
 /// Worn as well at home once any process of the job has left. The file that is opened may be one under /proc that shows
 /// CPU time or reaches a process's memory, and a filter cannot see its path. Nor can it see whether a message brings a descriptor of one.
-/// And a birth may be refused only because of the deputies' spare threads.
+/// And a birth may be refused only because of the deputies' spare threads. A removal may be of a file that the keeper holds for a host.
 pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
         _ if is_open(nr.into()) => Decision::called_from(stub.clone(), ALLOW, if_opens_file(nr)),
         _ if nr == __NR_recvmsg || nr == __NR_recvmmsg => Decision::called_from(stub.clone(), ALLOW, TRACE),
-        _ if is_birth(nr.into()) => Decision::called_from(stub.clone(), ALLOW, TRACE),
+        _ if is_birth(nr.into()) || table::exact::removes_name(nr.into()) => {
+            Decision::called_from(stub.clone(), ALLOW, TRACE)
+        }
         _ => ALLOW,
     })
 }

@@ -112,7 +112,9 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
             Some(gettimeofday | time | getcpu) if call.ip == VSYSCALL => TRACE,
             Some(mmap) if call.args[3] & libc::MAP_HUGETLB as u64 != 0 => NOTIFY,
             Some(clock_gettime | mmap | munmap | mremap | msync | futex | close | recvmsg | exit) if at_gate => ALLOW,
-            Some(rt_sigaction | rt_sigprocmask | rt_sigreturn | mlock2 | getrusage | pread64) if at_gate => ALLOW,
+            Some(rt_sigaction | rt_sigprocmask | rt_sigreturn | mlock2 | getrusage | pread64 | mprotect) if at_gate => {
+                ALLOW
+            }
             Some(prctl) if at_gate && [15, 26, 35, 40, 41].contains(&(call.args[0] as u32)) => ALLOW,
             Some(setitimer) if at_gate && [1, 2].contains(&(call.args[0] as u32)) => ALLOW,
             Some(madvise) if at_gate && [23, 102, 103].contains(&(call.args[2] as u32)) => ALLOW,
@@ -228,7 +230,7 @@ fn calls_of_other_architectures_never_pass() {
 #[test]
 fn the_kernel_can_cache_what_is_always_allowed() {
     for (program, calls) in [
-        (body_program(), [brk, mprotect, sched_yield, getpid, gettid, getrandom]),
+        (body_program(), [brk, mincore, sched_yield, getpid, gettid, getrandom]),
         (home(HALT), [readv, write, openat, lseek, newfstatat, ppoll]),
     ] {
         for call in calls {

@@ -17,6 +17,10 @@ const MMAP: Rule<Entry> = cases! {
         has!(3: MAP_POPULATE) => runner(Duty::Populate),
         else BODY,
     },
+    is!(3 & (MAP_TYPE | MAP_POPULATE) => MAP_PRIVATE | MAP_POPULATE) => cases! {
+        has!(2: PROT_WRITE) => home("copies a file as it is at that moment"),
+        else runner(Duty::MapFile),
+    },
     is!(3 & MAP_TYPE => MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE) => runner(Duty::MapFile),
     else UNKNOWN_REQUEST,
 };
@@ -58,7 +62,10 @@ const NODES: Arg = Overwrite(size(2).nodes().at_most(4096), Written::OnSuccess);
 calls! {
     12 brk => BODY,
     9 mmap => MMAP,
-    10 mprotect => BODY,
+    10 mprotect => cases! {
+        has!(2: PROT_EXEC) => runner(Duty::MakeExecutable),
+        else BODY,
+    },
     11 munmap => runner(Duty::Unmap),
     25 mremap => runner(Duty::Remap),
     26 msync => both(Duty::Sync, &[Int, Int, Int]),

@@ -69,6 +69,8 @@ pub enum Duty {
     Populate,
     /// `madvise` that makes or removes guard regions, which the kernel of home or of the host may lack.
     Guard,
+    /// `mprotect` with `PROT_EXEC`, which home's mount may refuse for a file although the host allows it for the copy.
+    MakeExecutable,
     Unmap,
     Remap,
     Sync,

@@ -23,7 +23,11 @@ impl CacheServer {
         }
     }
 
-    /// Before the reply to a call that has removed a name. Natively the file's room is free by then.
+    pub fn may_hold_files(&self) -> bool {
+        self.state.lock().watcher.is_some()
+    }
+
+    /// Before a call returns that has removed a name. Natively the file's room is free by then.
     pub async fn free_removed(self: &Arc<Self>) {
         let is_held = || {
             let State { watcher: Some(watcher), entries, .. } = &mut *self.state.lock() else { return false };

@@ -2,6 +2,7 @@
 
 use anyhow::{anyhow, ensure};
 use roam_abi::filter::{Exposure, exposure};
+use roam_abi::table::exact::removes_name;
 use roam_os::room::is_installed;
 use roam_os::task::Task;
 use roam_protocol::Pid;
@@ -77,7 +78,13 @@ impl Process {
         self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor).await;
     }
 
-    /// Before the reply to a call that has removed a name. A log lets go of its files only by ending.
+    /// A thread at home that may be about to remove one of the cache's files stops again for `free_removed`.
+    pub fn before_removal(&mut self, tid: Pid, nr: u64) -> std::io::Result<()> {
+        let may_be_held = removes_name(nr) && self.role.is_native() && self.job.cache.may_hold_files();
+        self.thread(tid).map(|thread| thread.at_exit.stop_if(may_be_held))
+    }
+
+    /// Before a call returns that has removed a name. A log lets go of its files only by ending.
     pub async fn free_removed(&mut self) {
         self.job.cache.free_removed().await;
         if self.has_unmapped_pin(|source| source.id.len >= LARGE_BYTES && source.file().is_deleted()) {

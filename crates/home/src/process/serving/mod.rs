@@ -263,7 +263,6 @@ impl Process {
         match packet.nr() as i64 {
             libc::SYS_mmap if is_error(result) => self.note_holes(tid, pages(args[0], args[1]))?,
             _ if is_error(result) => {}
-            nr if table::exact::removes_name(nr as u64) => Box::pin(self.free_removed()).await,
             // Unless the new handler has been spent at once.
             libc::SYS_rt_sigaction if args[1] != 0 && signals.iter().all(|it| it.info.signal() != args[0] as i32) => {
                 self.program.spent_handlers.forget(args[0] as i32)

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::Registers;
 use roam_abi::opens::{Open, is_open};
+use roam_abi::table::exact::removes_name;
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{Stat, TICK_NS};
 use roam_os::tracee::Tracee;
@@ -162,6 +163,7 @@ impl Process {
         match nr as i64 {
             _ if result < 0 => {}
             _ if is_open(nr) => self.note_descriptor(tid, result as i32).await,
+            _ if removes_name(nr) => Box::pin(self.free_removed()).await,
             libc::SYS_io_uring_setup => self.program.portals.note_ring(tid, result as i32),
             libc::SYS_pidfd_getfd => self.note_received(tid, vec![result as i32]).await?,
             libc::SYS_recvmsg | libc::SYS_recvmmsg => {

@@ -63,6 +63,7 @@ const WATCHED: &[(Calls, Purpose, Exit)] = {
         (These(&[SYS_rt_sigaction, SYS_rt_sigreturn, SYS_arch_prctl]),
                                                              KeepBaseline,       Exit::IfOwed),
         (Chosen,                                             GuardCache,         Exit::No),
+        (Chosen,                                             FreeRemoved,        Exit::IfOwed),
         (Chosen,                                             RecallReached,      Exit::No),
         (These(&[SYS_sendmsg, SYS_sendmmsg]),                RecallGiven,        Exit::No),
         // Last, the mask with which the call is made. The rows above may inject calls, which would undo it.
@@ -126,6 +127,7 @@ enum Purpose {
     TranslateDeadline,
     KeepBaseline,
     GuardCache,
+    FreeRemoved,
     RecallReached,
     RecallGiven,
     Shield,
@@ -220,6 +222,7 @@ impl Process {
             Purpose::TranslateDeadline => self.translate_deadline(tid, *call).await?,
             Purpose::KeepBaseline => self.note_for_baseline(tid, nr, &args),
             Purpose::GuardCache => self.handle_exposure(nr, &args).await,
+            Purpose::FreeRemoved => self.before_removal(tid, nr)?,
             Purpose::RecallReached => self.before_reach(tid, nr, &args).await,
             Purpose::RecallGiven => Box::pin(self.before_sending(tid, nr, call)).await?,
             Purpose::Shield if self.needs_shield(tid, nr, &args).await? => {

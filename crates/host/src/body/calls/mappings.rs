@@ -7,7 +7,7 @@ use roam_abi::cpu::PAGE;
 use roam_abi::table::exact::MAP_HINTS;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
-use roam_os::maps;
+use roam_os::maps::{self, Region};
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Outcome, Request};
@@ -174,6 +174,17 @@ impl Body {
             self.refuse(tid, MMAP, "its host refused")?;
         }
         Ok(None)
+    }
+
+    pub async fn on_make_executable(&mut self, tid: Pid, [address, len, ..]: [u64; 6]) -> anyhow::Result<()> {
+        let is_new_code = |region: Region| region.inode != 0 && region.protection & libc::PROT_EXEC == 0;
+        if self.regions.overlapping(pages(address, len)).any(is_new_code) {
+            self.refuse(tid, libc::SYS_mprotect as u64, "makes a mapped file executable")
+        } else if self.allocations.is_doubtful(len) {
+            self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
     }
 
     pub async fn on_unmap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {

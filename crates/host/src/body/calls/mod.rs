@@ -199,6 +199,7 @@ impl Body {
             Duty::MapOver => self.on_map_over(tid, args).await,
             Duty::Populate => self.on_populate(tid, nr, args).await,
             Duty::Guard => self.on_guard(tid, args).await,
+            Duty::MakeExecutable => self.on_make_executable(tid, args).await,
             Duty::Unmap => self.on_unmap(tid, args).await,
             Duty::Remap => self.on_remap(tid, args).await,
             Duty::Attach => self.on_attach(tid, args).await,
