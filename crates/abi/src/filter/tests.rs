@@ -185,7 +185,8 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(mmap) => {
                 let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS);
                 let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;
-                let is_large = kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && call.args[1] >= 2 << 20;
+                let fills = call.args[1] >= 2 << 20 || call.args[3] as i32 & libc::MAP_POPULATE != 0;
+                let is_large = kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && fills;
                 is_writable && (is_large || kind & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED)
             }
             Some(mremap) => call.args[2] >= 2 << 20,
