@@ -1,16 +1,15 @@
-# A read that fails with EFAULT loses its bytes
+# A read that failed with EFAULT lost its bytes
 
-Found by a model testing the core.
+**Found by** a model testing the core.
 
-## How it showed
-On a host, a read that fails with EFAULT has taken its bytes out of the pipe, if another thread write-protected its buffer
-while it waited, as a collector of garbage may. Natively they are still there for the next read. And a read fails at once if
-its buffer is made writable only while it waits.
+**How it showed.** Another thread write-protected the buffer of a waiting read. The read gave EFAULT, and its bytes were gone from the pipe, in 4 runs of 4. A read whose buffer became writable meanwhile failed too.
 
-It failed 4 runs of 4. The same program is right without roam, and under roam at home; the case checks both. The second form failed 3 runs of 3 by hand.
+**Cause.** A buffer was judged only when its call left, and the deputy reads into memory of its own.
 
-## Cause
-By reading: `Packer::output` judges the buffer when the call leaves, and the deputy reads into its own. If `Receipt::unpack` then fails, `on_reply` gives EFAULT and drops the bytes.
+**Fix.** The runner now sees each `mprotect` that lacks `PROT_WRITE`. If that, or a `munmap`, `mremap` or fixed `mmap`, takes away the buffer of a call that is at home, the process comes home first. So does one with threads whose `read`, `readv` or `recvfrom` has a buffer that is mapped but not writable. To force the bytes into the protected page would have lost none, but no native run does that.
 
-## State
-Open. `tests/cases/buffer-changed-in-read` shows it, and is expected to fail.
+Not covered, and not tested: a buffer that `brk` takes away; and a false EFAULT for one that is mapped only during the wait, or that of a `recvmsg` which becomes writable then.
+
+**Cost.** 10 to 25 µs for each such `mprotect`.
+
+**Test.** `tests/cases/buffer-changed-in-read`.

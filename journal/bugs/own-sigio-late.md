@@ -1,15 +1,15 @@
-# A write returns before the SIGIO that it has raised
+# A write returned before the SIGIO that it had raised
 
-Found by a model checking clients' records.
+**Found by** a model checking clients' records.
 
-## How it showed
-A guest with one thread writes to a pipe whose other end has `O_ASYNC` and names it as the owner. About 200 of 1,000 writes returned before the handler had run. Natively and at home none does.
+**How it showed.** About 200 of a guest's 1,000 writes to a pipe with `O_ASYNC` returned before its handler had run.
 
-## Cause
-The keeper makes steady small writes itself (`home/src/calls/duplicate.rs`), and answers without waiting for the deputy to take a signal. It allows for SIGPIPE and SIGXFSZ, but not for SIGIO.
+**Cause.** The keeper makes steady small writes itself, and answers without waiting for the deputy to take a signal.
 
-## Not fixed
-It is open. A process that has set `O_ASYNC` or `F_NOTIFY` could go without duplicates.
+**Fix.** Before each such write the keeper asks the kernel, by BPF, whether the pipe has a reader that wants the signal. If so, the deputy writes. A note of the process's own `fcntl` would have missed a flag that another process has set.
 
-## Test
-`tests/cases/own-sigio-late`, which is expected to fail.
+Not covered, and not tested: a home without BPF, and a signal from `F_NOTIFY` for a write to a file.
+
+**Cost.** One more system call for each write that the keeper makes to a pipe.
+
+**Test.** `tests/cases/own-sigio-late`.

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): A guest's read that races with another thread's, or with a truncation, can change its buffer past the count that it returns.
 // Two threads read one descriptor up to its end. Neither buffer changes past what its read returns.
 // $ roam run --on n1 --patch-libc
 #include "../check.h"

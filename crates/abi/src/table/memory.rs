@@ -63,8 +63,9 @@ calls! {
     12 brk => BODY,
     9 mmap => MMAP,
     10 mprotect => cases! {
-        has!(2: PROT_EXEC) => runner(Duty::MakeExecutable),
-        else BODY,
+        has!(2: PROT_EXEC) => runner(Duty::Protect),
+        has!(2: PROT_WRITE) => BODY,
+        else runner(Duty::Protect),
     },
     11 munmap => runner(Duty::Unmap),
     25 mremap => runner(Duty::Remap),

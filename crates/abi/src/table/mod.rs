@@ -70,7 +70,8 @@ pub enum Duty {
     /// `madvise` that makes or removes guard regions, which the kernel of home or of the host may lack.
     Guard,
     /// `mprotect` with `PROT_EXEC`, which home's mount may refuse for a file although the host allows it for the copy.
-    MakeExecutable,
+    /// Or without `PROT_WRITE`, which may take away the buffer of a call that is at home.
+    Protect,
     Unmap,
     Remap,
     Sync,

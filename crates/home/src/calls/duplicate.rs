@@ -7,7 +7,7 @@ use super::writers::{Lane, Writer, Writers};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::IoSlice;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use roam_os::credentials::FileCredentials;
 use roam_os::locked::Locked;
 use roam_os::procfs;
 use roam_os::task::{Task, borrow_descriptor, cached_status};
+use roam_os::writers::inspect::pipe_raises_sigio;
 use roam_protocol::Pid;
 use roam_protocol::marshal::Packet;
 use rustix::fs::{FileType, Statx, makedev};
@@ -180,6 +181,8 @@ impl Duplicate {
         }
         let written = match packet.as_write()? {
             (bytes, Some(offset)) => rustix::io::pwrite(&self.file, bytes, offset),
+            // The signal may be for the writer, whose handler has to run before its call returns.
+            _ if self.is_pipe && pipe_raises_sigio(self.file.as_fd()) => return None,
             // It goes in whole or not at all. The deputy can wait for room, and take a SIGPIPE.
             (bytes, None) if self.is_pipe => {
                 Ok(rustix::io::pwritev2(&self.file, &[IoSlice::new(bytes)], u64::MAX, ReadWriteFlags::NOWAIT).ok()?)

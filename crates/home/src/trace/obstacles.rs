@@ -32,6 +32,17 @@ const CONVINCING_STREAK: u64 = 64;
 
 static STREAK: AtomicU64 = AtomicU64::new(0);
 
+/// A return locks its pages anew, under the limit that it has then.
+fn locked_memory(pid: Pid) -> anyhow::Result<()> {
+    let status = roam_os::procfs::Fields::of(pid.0, "status")?;
+    let locked_bytes = status.number("VmLck", 10) << 10;
+    if locked_bytes > 0 && status.number("CapEff", 16) & rustix::thread::CapabilitySet::IPC_LOCK.bits() == 0 {
+        let [limit] = roam_os::procfs::limits(pid.0, [libc::RLIMIT_MEMLOCK])?;
+        ensure!(locked_bytes <= limit.soft, "it has more memory locked than its limit now allows");
+    }
+    Ok(())
+}
+
 /// Spares a move that would be refused. The move itself looks again, and one that is held loses nothing by the attempt.
 pub fn foresee(pid: Pid, is_held: bool, job: &KeeperSpec) -> anyhow::Result<()> {
     if is_held && STREAK.load(Relaxed) >= CONVINCING_STREAK {
@@ -50,6 +61,7 @@ pub struct Seen {
 
 /// What can be seen without stopping the process, and in so many of its descriptors.
 pub fn at_a_glance(pid: Pid, job: &KeeperSpec, descriptors: usize) -> anyhow::Result<Seen> {
+    locked_memory(pid)?;
     look(pid, job, descriptors).inspect(|_| _ = STREAK.fetch_add(1, Relaxed)).inspect_err(|_| STREAK.store(0, Relaxed))
 }
 

@@ -1,4 +1,4 @@
-//! What the kernel knows of an open file on a server or an overlay, and tells no system call. See `counter`.
+//! What the kernel knows of a pipe, or an open file on a server or an overlay, and tells no system call. See `counter`.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -22,6 +22,12 @@ const PRIVATE: Field = ("file", "private_data");
 pub fn has_had_locks(file: BorrowedFd) -> io::Result<bool> {
     static LOCKS: Program = LazyLock::new(|| load(&[INODE, ("inode", "i_flctx")], Last::Pointer));
     Ok(run(&LOCKS, file)? != 0)
+}
+
+/// Whether a write to this pipe is known to raise SIGIO.
+pub fn pipe_raises_sigio(pipe: BorrowedFd) -> bool {
+    static READERS: Program = LazyLock::new(|| load(&[PRIVATE, ("pipe_inode_info", "fasync_readers")], Last::Pointer));
+    run(&READERS, pipe).is_ok_and(|readers| readers != 0)
 }
 
 /// Whether FUSE would ask its daemon for the size or the time of the last write, before a read.

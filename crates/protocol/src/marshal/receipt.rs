@@ -68,6 +68,13 @@ impl Receipt {
         split(&outputs.spans, &outputs.bytes).map(|(span, bytes)| Some((self.address(span)?, bytes))).collect()
     }
 
+    /// Whether the call may write to any of these addresses.
+    pub fn reaches(&self, range: &std::ops::Range<u64>) -> bool {
+        self.targets
+            .iter()
+            .any(|it| it.address < range.end && range.start < it.address.saturating_add(it.span.len.into()))
+    }
+
     /// The address and length of each piece that `unpack` would write.
     pub fn places(&self, outputs: &Outputs) -> Vec<(u64, u64)> {
         outputs.0.spans.iter().filter_map(|span| Some((self.address(*span)?, span.len.into()))).collect()

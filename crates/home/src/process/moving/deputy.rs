@@ -416,9 +416,13 @@ impl Process {
             .filter(|mapping| mapping.backing != Backing::Anonymous)
             .map(|mapping| mapping.range.clone());
         memory::unmap_all_but(script, files.clone().chain([deputy.vdso.clone(), deputy.arguments.clone()]));
+        let locked: Vec<_> =
+            image.mappings.iter().filter(|it| it.traits.contains(&Trait::Locked)).map(|it| it.range.start).collect();
         // No fault would bring back the pages of a ring.
         for range in files.filter(|range| !overlaps(range, &deputy.vdso) && !self.program.portals.is_ring_at(range)) {
-            script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, libc::MADV_DONTNEED as u64]);
+            let is_locked = locked.contains(&range.start);
+            let advice = if is_locked { libc::MADV_DONTNEED_LOCKED } else { libc::MADV_DONTNEED };
+            script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, advice as u64]);
         }
         image.mappings.iter().for_each(|mapping| memory::take_back_advice(script, mapping));
         Ok(())

@@ -12,11 +12,11 @@ use roam_os::tracee::Tracee;
 use roam_protocol::image::Image;
 use roam_stub::layout::deputy_bytes;
 
-const RESOURCES: [u32; 2] = [libc::RLIMIT_AS, libc::RLIMIT_DATA];
+const RESOURCES: [u32; 3] = [libc::RLIMIT_AS, libc::RLIMIT_DATA, libc::RLIMIT_MEMLOCK];
 
 /// Those with which the process left, or that it has set itself since. No hard limit is lifted beyond them.
 #[derive(Clone, Copy)]
-pub struct FormerLimits([Limit; 2]);
+pub struct FormerLimits([Limit; RESOURCES.len()]);
 
 #[must_use]
 #[derive(Default)]

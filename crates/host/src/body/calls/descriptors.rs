@@ -170,6 +170,7 @@ impl Descriptors {
         let packet = match request {
             Request::Packet(packet) => packet,
             Request::Clone { flags } if flags & libc::CLONE_THREAD as u64 == 0 => return self.share_all(),
+            Request::Clone { .. } => return self.take_positions_from_stub(),
             _ => return Effect::None,
         };
         let [first, second, third, ..] = packet.args().map(|arg| arg as i32);
@@ -217,6 +218,20 @@ impl Descriptors {
         let suspended = closed.into_iter().chain(original.clone()).filter(suspend).collect();
         self.table_changes += 1;
         Effect::ChangesTable { suspended, original }
+    }
+
+    /// Only a process with one thread moves them by itself.
+    fn take_positions_from_stub(&mut self) -> Effect {
+        let is_in_table = |opening: &&Shared| {
+            matches!(
+                opening.borrow().cached,
+                Some(Cached { position: Some(Position { here: Holder::Table(_), .. }), .. })
+            )
+        };
+        for opening in self.known.values().filter(is_in_table).cloned().collect::<Vec<_>>() {
+            self.stop_caching(&opening);
+        }
+        Effect::None
     }
 
     fn share_all(&mut self) -> Effect {

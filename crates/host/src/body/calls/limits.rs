@@ -4,6 +4,7 @@
 //! that much less, and whatever would take the rest is done at home.
 
 use roam_image::script::Script;
+use roam_os::maps;
 use roam_os::procfs::Fields;
 use roam_os::sandbox::set_soft_limit;
 use roam_protocol::Pid;
@@ -16,6 +17,7 @@ use crate::body::Body;
 
 /// Completes "it called NAME, which".
 pub const TOO_TIGHT: &str = "leaves too little of its limit on memory for its deputy";
+pub const LOCKED: &str = "bears on its limit on locked memory";
 const UNLIMITED: u64 = u64::MAX;
 
 pub fn is_limited(limits: &Limits) -> bool {
@@ -55,8 +57,18 @@ impl Body {
         let [resource, limit] = if nr == libc::SYS_setrlimit as u64 { [args[0], args[1]] } else { [args[1], args[2]] };
         match self.tracee(tid)?.read_words(limit) {
             Ok([soft]) if !self.fits(resource as u32, soft, 0)? => self.refuse(tid, nr, TOO_TIGHT),
+            _ if resource as u32 == libc::RLIMIT_MEMLOCK && self.has_locked_memory()? => self.refuse(tid, nr, LOCKED),
             _ => self.forward(tid, nr, args, Then::Unpack),
         }
+    }
+
+    pub fn is_locked_at(&self, address: u64) -> anyhow::Result<bool> {
+        let regions = || maps::detailed(self.threads[&self.pid].tracee().live_tid()?);
+        Ok(self.has_locked_memory()? && regions()?.iter().any(|it| it.range.contains(&address) && it.has_flag("lo")))
+    }
+
+    fn has_locked_memory(&self) -> anyhow::Result<bool> {
+        Ok(Fields::of(self.threads[&self.pid].tracee().live_tid()?, "status")?.number("VmLck", 10) > 0)
     }
 
     /// Whether its limits leave room for the deputy of one more thread.

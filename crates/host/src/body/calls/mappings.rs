@@ -4,17 +4,21 @@
 use std::ops::Range;
 
 use roam_abi::cpu::PAGE;
+use roam_abi::table::Duty;
 use roam_abi::table::exact::MAP_HINTS;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
 use roam_os::maps::{self, Region};
 use roam_os::seccomp::Notice;
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{Outcome, Request};
-use roam_protocol::marshal::Packet;
+use roam_protocol::marshal::{Packet, Receipt};
 use roam_stub::layout::ZONE;
 
 use super::Then;
+use super::limits::LOCKED;
+use super::populating::outputs;
 use super::view::Lookup;
 use crate::body::Body;
 use crate::body::thread::State;
@@ -176,9 +180,37 @@ impl Body {
         Ok(None)
     }
 
-    pub async fn on_make_executable(&mut self, tid: Pid, [address, len, ..]: [u64; 6]) -> anyhow::Result<()> {
+    /// A deputy reads into memory of its own, so it would take bytes that natively stay where they are when the call fails.
+    pub fn takes_awaited_buffer(&self, duty: Duty, &[address, len, protection, flags, ..]: &[u64; 6]) -> bool {
+        let is_unwritable = protection as i32 & libc::PROT_WRITE == 0;
+        let takes_range = match duty {
+            Duty::Unmap | Duty::Remap => true,
+            Duty::Protect => is_unwritable,
+            Duty::MapOver | Duty::MapFile => is_unwritable && flags & FIXED != 0,
+            _ => false,
+        };
+        takes_range
+            && self.threads.values().filter_map(|thread| thread.call()).any(|call| call.writes_to(&pages(address, len)))
+    }
+
+    /// Whether a read has been packed as one that must fail, although its buffer is mapped and Linux looks only when the bytes come.
+    pub fn may_gain_buffer(&self, thread: &Tracee, nr: u64, args: &[u64; 6], receipt: &Receipt) -> bool {
+        let is_left_out = |&(address, len): &(u64, u64)| {
+            len > 0
+                && !receipt.reaches(&(address..address.saturating_add(1)))
+                && self
+                    .regions
+                    .at(address)
+                    .is_some_and(|region| !region.shared && region.protection & libc::PROT_WRITE == 0)
+        };
+        self.threads.len() > 1
+            && matches!(nr as i64, libc::SYS_read | libc::SYS_readv | libc::SYS_recvfrom)
+            && outputs(thread, nr, args).iter().any(is_left_out)
+    }
+
+    pub async fn on_protect(&mut self, tid: Pid, [address, len, protection, ..]: [u64; 6]) -> anyhow::Result<()> {
         let is_new_code = |region: Region| region.inode != 0 && region.protection & libc::PROT_EXEC == 0;
-        if self.regions.overlapping(pages(address, len)).any(is_new_code) {
+        if protection as i32 & libc::PROT_EXEC != 0 && self.regions.overlapping(pages(address, len)).any(is_new_code) {
             self.refuse(tid, libc::SYS_mprotect as u64, "makes a mapped file executable")
         } else if self.allocations.is_doubtful(len) {
             self.allocate(tid).await
@@ -218,6 +250,8 @@ impl Body {
             || is_placed && (self.is_roams(new, new_len) || self.maps_files(pages(new, new_len)))
         {
             return self.refuse(tid, libc::SYS_mremap as u64, "moves a mapped file");
+        } else if new_len > old_len && self.is_locked_at(old)? {
+            return self.refuse(tid, libc::SYS_mremap as u64, LOCKED);
         }
         if Box::pin(self.remap_across_seams(tid, args)).await? {
             Ok(())

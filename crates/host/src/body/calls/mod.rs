@@ -65,6 +65,10 @@ pub(super) struct Outstanding {
 }
 
 impl Outstanding {
+    fn writes_to(&self, range: &Range<u64>) -> bool {
+        matches!(&self.then, Then::Unpack(receipt) if receipt.reaches(range))
+    }
+
     pub fn takes_signals(&self) -> bool {
         matches!(self.then, Then::TakeSignals)
     }
@@ -173,6 +177,9 @@ impl Body {
             Route::Runner(duty) => duty,
         };
         match duty {
+            _ if self.takes_awaited_buffer(duty, &args) => {
+                self.refuse(tid, nr, "takes away the buffer of another thread's call")
+            }
             Duty::Clock if self.must_await_second(nr) => self.put_off(tid, notice),
             Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, &notice).await? {
                 Some(EFAULT) if args[..2].iter().any(|arg| self.is_partly_shared::<libc::rusage>(*arg)) => {
@@ -199,7 +206,7 @@ impl Body {
             Duty::MapOver => self.on_map_over(tid, args).await,
             Duty::Populate => self.on_populate(tid, nr, args).await,
             Duty::Guard => self.on_guard(tid, args).await,
-            Duty::MakeExecutable => self.on_make_executable(tid, args).await,
+            Duty::Protect => self.on_protect(tid, args).await,
             Duty::Unmap => self.on_unmap(tid, args).await,
             Duty::Remap => self.on_remap(tid, args).await,
             Duty::Attach => self.on_attach(tid, args).await,
@@ -287,6 +294,9 @@ impl Body {
         match self.pack(nr, &args, memory, must_carry) {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
+            Ok((_, receipt)) if self.may_gain_buffer(&tracee, nr, &args, &receipt) => {
+                self.refuse(tid, nr, "has a buffer that another thread may yet make writable").map(|()| None)
+            }
             Ok((mut packet, receipt)) => {
                 if !self.log.is_on() {
                     packet.ask_only_for_changes();

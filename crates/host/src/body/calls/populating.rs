@@ -35,7 +35,7 @@ pub fn fills_much([_, len, protection, flags, ..]: &[u64; 6]) -> bool {
 }
 
 /// The address and the length of each buffer that a call writes to.
-fn outputs(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<(u64, u64)> {
+pub fn outputs(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<(u64, u64)> {
     if is_vectored_read(nr) {
         let len = args[2].min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>();
         let vectors = thread.read(args[1], len).unwrap_or_default();

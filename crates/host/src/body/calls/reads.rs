@@ -242,6 +242,8 @@ impl Body {
             |kind, result, output, data| Answer { kind, result, output, data, generation: Some(cache.generation()) };
         let answer = match asked {
             FileCall::Read(Buffers::Many(..), _) => return None,
+            // A thread that loses a race for the position has filled its buffer already, perhaps past what its call returns.
+            FileCall::Read(_, None) | FileCall::Seek(..) if self.threads.len() > 1 => return None,
             FileCall::Read(_, None) => answer(Kind::Read, 0, (0, 0), &place),
             FileCall::Read(_, Some(_)) => answer(Kind::ReadAt, 0, (0, 0), &place),
             FileCall::Seek(..) => answer(Kind::Seek, 0, (0, 0), &place),
