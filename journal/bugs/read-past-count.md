@@ -8,7 +8,9 @@
 
 **Fix.** In a process with threads only the runner moves a position, one call at a time.
 
-What remains, by reading: a file can be truncated between a copy, from the stub or from chunks, and the check of its lease. The read is then made again at home, and may be shorter. No test shows that yet.
+A second form needed no flag: a file was truncated while a read was being copied from chunks, and the read was then made again at home. Such a read now counts as made when its copying began. `truncated-past-count` failed 2 runs of 2 before that.
+
+What remains, by reading: under `--patch-libc` the stub makes a read again if its blocks were dropped during the copy, as at a truncation. No test shows that.
 
 **Cost.** With threads, `--patch-libc` no longer speeds up `read` and `lseek`.
 

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): A guest's read that races with a truncation can change its buffer past the count that it returns.
 // A file is emptied while it is being read. The buffer does not change past what the read returns.
 // $ roam run --on n1
 #include "../check.h"

@@ -164,7 +164,10 @@ impl Body {
             return Some(Verdict::Stall);
         };
         let Some(grant) = requested.get() else { return Some(Verdict::Stall) };
-        let Some(file) = grant.file.as_ref().filter(|_| self.session.may_rely_on(&grant.leases)) else {
+        // A read whose lease stood as its bytes began to be copied counts as made then. To make it again could give fewer.
+        let (is_leased, is_made) =
+            (self.session.may_rely_on(&grant.leases), matches!(progress.chunked, Chunked::Copied(_)));
+        let Some(file) = grant.file.as_ref().filter(|_| is_leased || is_made) else {
             self.descriptors.stop_caching(&shared);
             self.return_positions();
             progress.setbacks += 1;
@@ -219,7 +222,7 @@ impl Body {
             FileCall::Status(_) => Value::Filled { result, bytes: bytes_of(&file.status).into() },
             _ => Value::Filled { result, bytes: Default::default() },
         });
-        if !is_loan && !grant.leases.iter().any(|lease| lease.is_rehearsed()) {
+        if is_leased && !is_loan && !grant.leases.iter().any(|lease| lease.is_rehearsed()) {
             self.publish_use(tid, notice, &asked, file, position);
         }
         Some(Verdict::Answer(result))
