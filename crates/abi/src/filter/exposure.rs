@@ -8,7 +8,7 @@ use crate::rule::Rule::{self, Always};
 pub enum Exposure {
     /// The process gets a way to send and receive descriptors.
     Descriptors,
-    /// It could tell which files are really opened, read and closed at home, or take over another process's descriptor.
+    /// It could tell which files are really opened and read at home, or take over another process's descriptor.
     ToCache,
 }
 
@@ -21,7 +21,7 @@ pub(super) fn rule(nr: u32) -> &'static Rule<Option<Exposure>> {
     const SOCKET: Rule<Option<Exposure>> = cases! { is!(0: AF_UNIX) => DESCRIPTORS, else NONE };
     const FCNTL: Rule<Option<Exposure>> = cases! { is!(1: F_SETLEASE, F_NOTIFY) => LENDING, else NONE };
     const WATCH: Rule<Option<Exposure>> =
-        cases! { has!(2: IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE, IN_DELETE_SELF) => LENDING, else NONE };
+        cases! { has!(2: IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE) => LENDING, else NONE };
     match nr {
         _ if nr == __NR_socket || nr == __NR_socketpair => &SOCKET,
         _ if nr == __NR_fcntl => &FCNTL,

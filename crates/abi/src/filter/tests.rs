@@ -178,8 +178,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(socket | socketpair) => call.args[0] as i32 == libc::AF_UNIX,
             Some(fcntl) if matches!(call.args[1] as i32, libc::F_SETLEASE | libc::F_NOTIFY) => true,
             Some(inotify_add_watch) => {
-                call.args[2] as u32 & (libc::IN_OPEN | libc::IN_ACCESS | libc::IN_CLOSE_NOWRITE | libc::IN_DELETE_SELF)
-                    != 0
+                call.args[2] as u32 & (libc::IN_OPEN | libc::IN_ACCESS | libc::IN_CLOSE_NOWRITE) != 0
             }
             Some(kill) => ![0, 9, 17, 18, 19, 23, 28].contains(&(call.args[1] as i32)),
             Some(mmap) => {

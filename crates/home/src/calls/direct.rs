@@ -384,6 +384,8 @@ impl Loan {
     fn is_ordinary_result(&self, slot: &Slot, PostedCall { packet, args, .. }: &PostedCall, result: i64) -> bool {
         let nr = packet.nr();
         let is_special = match nr as i64 {
+            // Even one that fails can unmap something.
+            _ if table::changes_mappings(nr) => true,
             _ if result < 0 => false,
             _ if roam_abi::opens::is_open(nr) => true,
             libc::SYS_pidfd_getfd => true,
@@ -391,7 +393,7 @@ impl Loan {
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),
             libc::SYS_recvmmsg => true,
-            _ if table::changes_mappings(nr) || table::exact::removes_name(nr) => true,
+            _ if table::exact::removes_name(nr) => true,
             _ if views::is_read(nr) && self.reads_views => true,
             _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
             _ => privileges::may_change(nr, args) || Affected::by(packet) == Affected::All,

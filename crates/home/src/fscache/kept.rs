@@ -152,7 +152,9 @@ impl Listed {
         let mut room_bytes = MOST_COPIED_BYTES;
         for ((_, has_name, len), kept, file) in closing {
             let fits = room_bytes.checked_sub(len).inspect(|left_bytes| room_bytes = *left_bytes).is_some();
-            if !fits || kept.is_open() {
+            // A name does not serve every replay, and the file takes no room of its own until it is deleted.
+            let stays_open = !fits && has_name && sweep != Sweep::All;
+            if !stays_open && (!fits || kept.is_open()) {
                 let copy = fits.then(|| Form::copy_of(&file, len).ok()).flatten();
                 let form = copy.or_else(|| Form::name_of(&file).ok().filter(|_| has_name));
                 *kept.form.lock() = form.unwrap_or(Form::Lost);

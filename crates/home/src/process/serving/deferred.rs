@@ -153,7 +153,7 @@ impl Process {
                         self.recall_for(watching.context("it maps a file that cannot be watched for a truncation"));
                     }
                 }
-                Deferred::Unmap(range) => self.forget_copies(range),
+                Deferred::Unmap(range) => _ = self.forget_copies(range),
                 _ => {}
             }
         }

@@ -1,6 +1,6 @@
 //! Follows what a process does that bears on the caching of its files: see `fscache::SharedFiles`.
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use roam_abi::filter::{Exposure, exposure};
 use roam_abi::table::exact::removes_name;
 use roam_os::room::is_installed;
@@ -84,11 +84,11 @@ impl Process {
         self.thread(tid).map(|thread| thread.at_exit.stop_if(may_be_held))
     }
 
-    /// Before a call returns that has removed a name. A log lets go of its files only by ending.
+    /// Before a call returns that has removed a name.
     pub async fn free_removed(&mut self) {
         self.job.cache.free_removed().await;
         if self.has_unmapped_pin(|source| source.id.len >= LARGE_BYTES && source.file().is_deleted()) {
-            self.recall_for(Err(anyhow!("it has deleted a file that a replay would map again")));
+            self.end_log_for_files("it has deleted a file that a replay would map again").await;
         }
     }
 

@@ -12,7 +12,6 @@ use roam_protocol::link::Order;
 use roam_protocol::ranges::{self, Ranges};
 use tokio::time::{Instant, timeout_at};
 
-use crate::files::copies::SHORT_OF_ROOM;
 use crate::files::mapped::{Identity, Mapped};
 use crate::process::Process;
 use crate::process::moving::Recall;
@@ -81,18 +80,21 @@ impl Process {
         Ok(source.id)
     }
 
-    /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping.
-    pub fn forget_copies(&mut self, range: &Range<u64>) {
-        let Some(deputy) = self.role.deputy_mut() else { return };
+    /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping, unless a log
+    /// holds it. Returns whether such a file is in the way.
+    pub fn forget_copies(&mut self, range: &Range<u64>) -> bool {
+        let Some(deputy) = self.role.deputy_mut() else { return false };
         deputy.untold = ranges::subtract(&deputy.untold, std::slice::from_ref(range));
-        // A log goes on holding them, which only its end can prevent.
-        if deputy
-            .copies
-            .remove(range)
-            .iter()
-            .any(|source| self.job.spec.recovery.is_some() && source.file().is_in_the_way())
-        {
-            self.recall.get_or_insert_with(|| Recall { reason: SHORT_OF_ROOM.to_owned(), native_call: None });
+        let unmapped = deputy.copies.remove(range);
+        self.job.spec.recovery.is_some() && unmapped.iter().any(|source| source.file().is_in_the_way())
+    }
+
+    /// A log lets go of its files only by ending: at once by a return if home has room, and otherwise by a later image.
+    pub async fn end_log_for_files(&mut self, reason: &str) {
+        if self.placing.could_fit_home(0) && self.placing.may_return_at_will().await {
+            self.recall.get_or_insert_with(|| Recall { reason: reason.to_owned(), native_call: None });
+        } else {
+            self.sweep_pinned_files();
         }
     }
 

@@ -42,7 +42,9 @@ impl FileMapping {
     fn may_fail_otherwise(&self, result: i64) -> bool {
         let [_, _, protection, flags, ..] = self.args.map(|arg| arg as i32);
         let is_data = protection & libc::PROT_WRITE != 0 && flags & libc::MAP_SHARED == 0;
-        !self.is_reserved || is_data && result == -i64::from(libc::ENOMEM)
+        // Linux looks at the descriptor and its mode before it unmaps anything.
+        let is_early = [libc::EBADF, libc::EACCES].contains(&(-result as i32));
+        !self.is_reserved && !is_early || is_data && result == -i64::from(libc::ENOMEM)
     }
 }
 
