@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use roam_net::charter::Charter;
 use roam_protocol::{NodeId, Peer};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -37,8 +38,8 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn load(settings: &Settings) -> Self {
-        Self { addresses: read(settings).into(), is_saved: false.into(), is_on_record: true.into() }
+    pub fn load(settings: &Settings, charter: &Charter) -> Self {
+        Self { addresses: read(settings, charter).into(), is_saved: false.into(), is_on_record: true.into() }
     }
 
     pub fn meet(&self, Peer { node, address }: Peer) {
@@ -80,9 +81,10 @@ impl Daemon {
 
     async fn save_roster(&self, is_first: bool) -> bool {
         let (addresses, identity) = (self.roster.addresses.borrow().clone(), self.settings.identity());
-        let copy = addresses.clone();
-        let is_copied = !is_first || matches!(self.trust.disk.run(move || write(&identity, &copy)).await, Some(Ok(())));
-        matches!(self.state.on_disk(move |state| write(state, &addresses)).await, Some(Ok(()))) && is_copied
+        let (copy, edition) = (addresses.clone(), self.trust.changes().borrow().edition());
+        let is_copied =
+            !is_first || matches!(self.trust.disk.run(move || write(&identity, &copy, edition)).await, Some(Ok(())));
+        matches!(self.state.on_disk(move |state| write(state, &addresses, edition)).await, Some(Ok(()))) && is_copied
     }
 
     /// A first machine that was restored gets back the records of those that joined after its backup, as it meets them.
@@ -107,15 +109,22 @@ pub fn forget(folder: &Path) {
     let _ = fs::remove_file(folder.join(FILE));
 }
 
-pub fn read(settings: &Settings) -> Addresses {
-    let read = |folder: &Path| serde_json::from_slice::<Addresses>(&fs::read(folder.join(FILE)).ok()?).ok();
+/// A second line has the edition of the charter that the list has heeded. Nodes that were revoked later are left out.
+pub fn read(settings: &Settings, charter: &Charter) -> Addresses {
+    let read = |folder: &Path| {
+        let text = fs::read_to_string(folder.join(FILE)).ok()?;
+        let (list, edition) = text.split_once('\n').unwrap_or((&text, ""));
+        let mut addresses: Addresses = serde_json::from_str(list).ok()?;
+        charter.revoked_after(edition.parse().unwrap_or(0)).for_each(|node| _ = addresses.remove(node));
+        Some(addresses)
+    };
     [settings.identity(), settings.state()].iter().filter_map(|folder| read(folder)).flatten().collect()
 }
 
-fn write(folder: &Path, addresses: &Addresses) -> io::Result<()> {
+fn write(folder: &Path, addresses: &Addresses, edition: u16) -> io::Result<()> {
     let draft = folder.join(FILE).with_extension("new");
     let _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    file.write_all(&serde_json::to_vec(addresses)?)?;
+    write!(file, "{}\n{edition}", serde_json::to_string(addresses)?)?;
     fs::rename(draft, folder.join(FILE))
 }

@@ -46,6 +46,8 @@ pub enum Successor {
 pub struct Versions {
     /// Those that the daemon was started with, and that its successor gets.
     flags: Settings,
+    /// The last change of the settings' file before this daemon started.
+    settings_changed: Option<SystemTime>,
     /// Where this program was when it started, and so where an upgrade puts the next.
     program: PathBuf,
     /// The installed program's protocol, while the daemon waits for its jobs to end.
@@ -66,7 +68,15 @@ impl Versions {
             None => std::env::current_exe().context("finding this program")?,
         };
         let (awaited, foreigners, orphans) = Default::default();
-        Ok(Versions { flags, program, awaited, foreigners, orphans, commands: RefCell::new(Some(Rc::default())) })
+        Ok(Versions {
+            settings_changed: last_change(&flags),
+            flags,
+            program,
+            awaited,
+            foreigners,
+            orphans,
+            commands: RefCell::new(Some(Rc::default())),
+        })
     }
 
     /// To be held while a command is served. One that comes too late is left unread, and so knows that it may ask again.
@@ -113,12 +123,16 @@ fn with_own_words(program: &Path) -> std::process::Command {
     command
 }
 
+fn last_change(settings: &Settings) -> Option<SystemTime> {
+    let file = fs::metadata(settings.file()).ok()?;
+    UNIX_EPOCH.checked_add(Duration::new(file.ctime() as u64, file.ctime_nsec() as u32))
+}
+
 /// The last step of a reload, since a signal gets no answer. Fails unless a daemon starts, or has started, after the last
 /// change of the settings. Each makes its socket anew, in every version.
 pub fn confirm_reload() -> Result<()> {
     let (settings, start) = (Settings::default().with_file()?, Instant::now());
-    let Ok(file) = fs::metadata(settings.file()) else { return Ok(()) };
-    let changed = UNIX_EPOCH + Duration::new(file.ctime() as u64, file.ctime_nsec() as u32);
+    let Some(changed) = last_change(&settings) else { return Ok(()) };
     // The clock may have been set back since.
     let changed = if changed.elapsed().is_ok() { changed } else { SystemTime::now() - IDLE_CHECK };
     loop {
@@ -179,7 +193,9 @@ impl Daemon {
         tracing::info!(%protocol, "the installed program speaks another protocol, and starts when no job is left here");
         versions.awaited.set(Some(protocol));
         let flags = versions.flags.clone();
-        if tokio::task::spawn_blocking(|| flags.with_file()).await?? == self.settings {
+        let (changed, settings) = tokio::task::spawn_blocking(|| (last_change(&flags), flags.with_file())).await?;
+        // Even for a new comment, since `confirm_reload` cannot tell that from a new value.
+        if settings? == self.settings && changed == versions.settings_changed {
             return Ok(None);
         }
         protocol_of(OWN_PROGRAM.as_ref(), port).await.map(|_| Some(Successor::Itself))

@@ -114,6 +114,10 @@ impl Charter {
         self.last_revocation_of(node).is_some()
     }
 
+    pub fn revoked_after(&self, edition: u16) -> impl Iterator<Item = &NodeId> {
+        self.revocations.iter().skip(edition.into()).map(|revocation| &revocation.node)
+    }
+
     pub fn revoked_since(&self, earlier: &Charter) -> impl Iterator<Item = &NodeId> {
         let whom = |revocation: &Revocation| (revocation.certificate, revocation.enrolled_before);
         let mut known: HashSet<_> = earlier.revocations.iter().map(whom).collect();
