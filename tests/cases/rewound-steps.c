@@ -1,0 +1,51 @@
+// Two threads that no replay can follow. The first takes the steps that the letters of its argument name, and prints what it has read.
+#include <dirent.h>
+#include <fcntl.h>
+#include <immintrin.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+__attribute__((target("rdrnd"))) static void await(const char *file, const char *polled) {
+    do {
+        unsigned int draw;
+        while (!_rdrand32_step(&draw)) {}
+        nanosleep(&(struct timespec){0, 5000000 + draw % 1000000}, NULL);
+        FILE *stream = polled ? fopen(polled, "r") : NULL;
+        if (stream) fgetc(stream), fclose(stream);
+    } while (access(file, F_OK));
+}
+
+static void *idle(void *nothing) {
+    while (pause()) {}
+    return nothing;
+}
+
+int main(int count, char **words) {
+    char text[6] = "", *mapping = text;
+    int input = -1, bad = 0;
+    pthread_create(&(pthread_t){0}, NULL, idle, NULL);
+    for (char *step = words[1]; *step && !bad; step++) {
+        switch (*step) {
+        case '.': dprintf(1, "%d\n", getpid()), await("start", NULL), await("start", NULL); break;
+        case 'g': await("go", NULL); break;
+        case 'G': await("go", "input"); break;
+        case 'e': bad = open("mark", O_RDONLY) < 0, await("end", NULL); break;
+        case 'o': input = open("input", O_RDONLY); break;
+        case 'O': input = open("input", O_RDWR); break;
+        case 'l': input = open(realpath("input", NULL), O_RDONLY); break;
+        case 'c': close(input); break;
+        case 'r': bad = read(input, text, 5) != 5; break;
+        case 'p': bad = pread(input, text, 5, 0) != 5; break;
+        case 'w': bad = pwrite(input, "more\n", 5, 6) != 5; break;
+        case 'm': mapping = mmap(NULL, 5, PROT_READ, MAP_PRIVATE, input, 0); break;
+        case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
+        case 't': memcpy(text, mapping, 5); break;
+        case 'd': closedir(opendir("folder")); break;
+        }
+    }
+    return bad || dprintf(1, "%s\n", text) < 0;
+}
