@@ -12,3 +12,5 @@ By reading: `watch_open` looks at an open's result only for a suspect path, or i
 
 ## State
 Open. `tests/cases/memory-reached-unseen` shows it, and is expected to fail.
+
+The form with a filter was mended with [memory-holder-leaves](memory-holder-leaves.md). That with a link would need a second stop at every open for reading.

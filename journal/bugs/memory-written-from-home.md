@@ -15,4 +15,4 @@ A process's descriptors are searched when it gets that filter, and those of the 
 `tests/cases/memory-written-from-home` and `memory-opened-early`.
 
 ## Cost
-Once its job has spread, a process at home stops twice at each open for writing. The searches look at 65,536 descriptors in a job, and at least the first 32 of each process. An open only for reading, through a link with another name, is still not noticed at home.
+Once its job has spread, a process at home stops twice at each open for writing: 109 µs for an open and a close on a busy machine, where b1890f55 took 6.5 µs (one run each). The searches look at 65,536 descriptors in a job, and at least the first 32 of each process. An open only for reading, through a link with another name, is still not noticed at home.

@@ -12,5 +12,11 @@ Both forms failed 3 runs of 3. They are right without the write, and on b1890f55
 ## Cause
 By reading: an `OwedRead` without `until` lasts until the close, and a write through an older descriptor does not settle it (`recovery/inputs.rs`). An open for writing settles `owed.reads` but not `owed.paths` (`follow_input`), whose left-over count never expires.
 
-## State
-Open. `tests/cases/rewound-own-write` shows it, and is expected to fail.
+## Fix
+A process's own write to a file, or open for writing, waives all that it is owed of that file. Its own change of any name waives the owed paths, since the first run had not got that far.
+
+## Test
+`tests/cases/rewound-own-write`.
+
+## Cost, and what is left
+None known.

@@ -7,7 +7,7 @@ A model testing recovery had a parent hand out a new ticket whenever inotify sai
 A job that watches for opens or reads stopped its file cache, but rewinding did not ask about that.
 
 ## Fix
-Once the job's cache has stopped, an open is an effect, and a process that has opened or read a plain file since its image is not rewound. See also [rewound-other-input](rewound-other-input.md).
+Once the job has such a watch, an open is an effect, and a process that has opened or read a plain file since its image is not rewound. See also [rewound-other-input](rewound-other-input.md).
 
 ## Test
 `tests/cases/rewound-past-watcher`.

@@ -10,5 +10,11 @@ It failed 3 runs of 3. It is right without the appended line, and on b1890f55.
 ## Cause
 By reading: `follow_input` owes a reopened file up to its whole length, not up to where the first run had got.
 
-## State
-Open. `tests/cases/rewound-read-again` shows it, and is expected to fail.
+## Fix
+A file that was opened once, and is still open at the loss, is owed only up to its position then.
+
+## Test
+`tests/cases/rewound-read-again`.
+
+## Cost, and what is left
+One that had been closed, or opened several times, is owed to its end or its close.

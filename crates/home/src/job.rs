@@ -82,6 +82,8 @@ pub struct Job {
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
+    /// One of its processes has asked to be told when a file is opened or read.
+    pub watches_reads: Locked<bool>,
     pub turns: Arc<Turns>,
     reservations: Locked<HashMap<u64, oneshot::Sender<Result<Reservation, NoRoom>>>>,
     last_number: AtomicU64,
@@ -140,6 +142,7 @@ impl Job {
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec).context("taking the job's file")?,
             broadcast: Broadcast::default(),
+            watches_reads: Locked::default(),
             turns: Turns::new(spec.slots),
             reservations: Locked::default(),
             last_number: AtomicU64::new(0),

@@ -34,3 +34,12 @@ pub(super) fn rule(nr: u32) -> &'static Rule<Option<Exposure>> {
 pub fn exposure(nr: u64, args: &[u64; 6]) -> Option<Exposure> {
     *rule(nr as u32).decide(args)
 }
+
+/// Whether the call asks to be told when a file is opened or read. Each such call is an exposure.
+pub fn watches_reads(nr: u64, args: &[u64; 6]) -> bool {
+    match nr as i64 {
+        libc::SYS_inotify_add_watch => args[2] as u32 & (IN_OPEN | IN_ACCESS | IN_CLOSE_NOWRITE) != 0,
+        libc::SYS_fcntl => matches!((args[1] as u32, args[2] as u32), (F_NOTIFY, _) | (F_SETLEASE, F_WRLCK)),
+        nr => nr == libc::SYS_fanotify_mark,
+    }
+}

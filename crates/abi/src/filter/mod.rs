@@ -18,7 +18,7 @@ use linux_raw_sys::prctl::{
 
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
-pub use self::exposure::{Exposure, exposure};
+pub use self::exposure::{Exposure, exposure, watches_reads};
 pub use self::threaded::{closed_descriptors, ends_threads, is_output, masks, threaded};
 pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;

@@ -50,6 +50,7 @@ pub struct Version {
     modified: (i64, u32),
     mode: u32,
     owner: u32,
+    links: u32,
 }
 
 /// The part of a version that a write changes, and that `unlink` and `chmod` leave alone.
@@ -186,11 +187,18 @@ impl Version {
             modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
             mode: status.stx_mode.into(),
             owner: status.stx_uid,
+            links: status.stx_nlink,
         }
     }
 
     pub fn is_of_same_file(&self, other: &Self) -> bool {
         self.identity == other.identity
+    }
+
+    /// A newer time of change needs an explanation, since a new file can get an old one's inode, length and time of writing.
+    pub fn has_same_bytes(&self, other: &Self) -> bool {
+        let is_explained = (self.mode, self.owner, self.links) != (other.mode, other.owner, other.links);
+        self.is_of_same_file(other) && self.stamp() == other.stamp() && (self.changed == other.changed || is_explained)
     }
 
     pub fn stamp(&self) -> Stamp {

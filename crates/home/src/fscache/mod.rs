@@ -156,10 +156,6 @@ impl CacheServer {
         state.watcher.iter_mut().for_each(Watcher::forget_all);
     }
 
-    pub fn is_stopped(&self) -> bool {
-        self.state.lock().is_stopped
-    }
-
     /// A process of the job has Landlock rules, or is about to have.
     pub fn note_own_rules(&self) {
         let mut state = self.state.lock();

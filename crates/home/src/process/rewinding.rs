@@ -30,7 +30,7 @@ use crate::files::mapped::Version;
 use crate::recovery::Log;
 use crate::recovery::descriptors::{self, Descriptors, SharedChannels};
 use crate::recovery::effects::{NUDGE, Origin, ThreadOrigin, is_nudge};
-use crate::recovery::inputs::{self, OwedInputs, OwedRead};
+use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead};
 use crate::recovery::jvm_counters::JvmCounters;
 use crate::trace::saved_call::SavedCall;
 
@@ -81,26 +81,33 @@ impl Process {
         let (tracee, descriptor) = (&self.threads.at(tid)?.tracee, result as i32);
         let (task, path) = (tracee.task()?, inputs::opened_path(tracee, open, args));
         let is_plain = !is_missing && descriptors::is_plain(&task, descriptor);
-        if is_plain && task.read_link(&format!("fd/{descriptor}")).is_ok_and(|name| inputs::is_made_up(&name)) {
+        let name = is_plain.then(|| task.read_link(&format!("fd/{descriptor}")).ok()).flatten();
+        if name.as_deref().is_some_and(inputs::is_made_up) {
             return Ok(());
         }
+        // A path such as /dev/stdin would lead elsewhere for the keeper.
+        let path =
+            path.filter(|path| is_missing || !path.starts_with("/dev") && !path.starts_with("/proc")).or(name.clone());
         let version = is_plain.then(|| inputs::cached_version(&task, descriptor).ok()).flatten();
         let owed = &mut self.program.owed_inputs;
         if !open.only_reads(args) {
-            // What it writes itself is no loss to it.
-            owed.reads.retain(|read| !version.is_some_and(|version| version.is_of_same_file(&read.version)));
+            version.inspect(|file| owed.waive(file));
             return Ok(());
         }
         match path.as_ref().and_then(|path| Some((path, owed.paths.take(path)?))) {
-            Some((path, before)) if Some(before) != version => return self.lose_for_input(path),
-            Some((_, version)) if version.is_file() => {
-                owed.reads.push(OwedRead { descriptor, version, until: Some(version.len) })
+            Some((path, before)) if !version.is_some_and(|now| now.has_same_bytes(&before.version)) => {
+                return self.lose_for_input(path);
+            }
+            Some((_, Input { version, reached, .. })) if version.is_file() => {
+                owed.reads.push(OwedRead { descriptor, version, until: Some(reached) })
             }
             _ => {}
         }
         match (log, path.zip(version)) {
-            (Some(log), Some(_)) if self.job.cache.is_stopped() => log.effects().note("an open that its job may watch"),
-            (Some(log), Some((path, version))) => log.effects().note_input(&path, version),
+            (Some(log), Some(_)) if self.job.watches_reads.get() => {
+                log.effects().note("an open that its job may watch")
+            }
+            (Some(log), Some((path, version))) => log.effects().note_input(&path, &name.unwrap_or_default(), version),
             (Some(log), None) if !is_missing => log.effects().note("the opening of a device or a pipe"),
             _ => {}
         }
@@ -108,15 +115,47 @@ impl Process {
     }
 
     /// Before each call, by which it might act on what it has read. Fails if the process has had to end.
-    pub fn check_owed_reads(&mut self) -> anyhow::Result<()> {
-        if self.program.owed_inputs.reads.is_empty() {
+    pub fn check_owed_inputs(&mut self, call: Option<(u64, [u64; 6])>) -> anyhow::Result<()> {
+        use libc::{
+            SYS_fallocate, SYS_ftruncate, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile, SYS_write, SYS_writev,
+        };
+        const WRITES: [i64; 8] = [
+            SYS_write,
+            SYS_writev,
+            SYS_pwrite64,
+            SYS_pwritev,
+            SYS_pwritev2,
+            SYS_sendfile,
+            SYS_ftruncate,
+            SYS_fallocate,
+        ];
+        if self.program.owed_inputs.is_empty() {
             return Ok(());
         }
-        let task = self.any_thread()?.task()?;
-        match self.program.owed_inputs.review_reads(&task) {
-            Some(descriptor) => self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?),
-            None => Ok(()),
+        let (task, owed) = (self.any_thread()?.task()?, &mut self.program.owed_inputs);
+        if let Some(descriptor) = owed.review_reads(&task) {
+            return self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?);
         }
+        match call {
+            Some((nr, [descriptor, ..])) if WRITES.contains(&(nr as i64)) => {
+                inputs::cached_version(&task, descriptor as i32).iter().for_each(|file| owed.waive(file))
+            }
+            // The first run had not got so far, and from now on the paths may lead elsewhere by its own doing.
+            Some((nr, args)) if roam_abi::filter::changes_names(nr, &args) => owed.paths = Default::default(),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The same for a thread that is entering a call at home. If that fails, the call is not made.
+    pub fn check_owed_inputs_at_entry(&mut self, tid: Pid) -> anyhow::Result<()> {
+        if self.program.owed_inputs.is_empty() || !self.role.is_native() {
+            return Ok(());
+        }
+        let tracee = self.thread(tid)?.tracee.clone();
+        let call = tracee.registers()?;
+        self.check_owed_inputs(Some((call.orig_rax, call.args())))
+            .inspect_err(|_| _ = tracee.set_registers(call.outside_call()))
     }
 
     fn lose_for_input(&mut self, path: &Path) -> anyhow::Result<()> {
@@ -170,7 +209,10 @@ impl Process {
     async fn confirm_inputs(&self, origin: &Origin, log: &Log) -> Option<OwedInputs> {
         let ((mut paths, read), task) = (log.effects().inputs(), self.any_thread().ok()?.task().ok()?);
         let (mut reads, earlier) = (origin.descriptors.reads(&task, &read)?, &self.program.owed_inputs);
-        let is_seen = self.job.cache.is_stopped() && !(paths.is_empty() && reads.is_empty());
+        for descriptor in origin.descriptors.opened_since(&task).ok()? {
+            paths.note_position(&inputs::cached_version(&task, descriptor).ok()?, inputs::position(&task, descriptor));
+        }
+        let is_seen = self.job.watches_reads.get() && !(paths.is_empty() && reads.is_empty());
         (!is_seen && paths.add_all(&earlier.paths)).then_some(())?;
         reads.extend(earlier.reads.iter().filter(|read| origin.descriptors.kind(read.descriptor).is_some()));
         let places =

@@ -201,9 +201,9 @@ impl Effects {
         }
     }
 
-    pub fn note_input(&mut self, path: &Path, version: Version) {
+    pub fn note_input(&mut self, path: &Path, name: &Path, version: Version) {
         self.judge("the opening of a file that has changed", |footprint| {
-            footprint.latest_effect.is_none() && !footprint.inputs.add(path, version)
+            footprint.latest_effect.is_none() && !footprint.inputs.add(path, name, version)
         });
     }
 

@@ -24,10 +24,14 @@ const MOST_PATHS: usize = 4096;
 #[derive(Clone, Default)]
 pub struct Inputs(HashMap<PathBuf, Input>);
 
-#[derive(Clone, Copy)]
-struct Input {
-    version: Version,
+#[derive(Clone)]
+pub struct Input {
+    /// Where its path had led.
+    name: PathBuf,
+    pub version: Version,
     opens: u64,
+    /// How far it has been read, at most.
+    pub reached: u64,
 }
 
 /// What a process had read before it was rewound, and has yet to read again.
@@ -48,6 +52,12 @@ pub struct OwedRead {
 impl OwedInputs {
     pub fn is_empty(&self) -> bool {
         self.paths.is_empty() && self.reads.is_empty()
+    }
+
+    /// The process is changing this file itself, which is no loss to it.
+    pub fn waive(&mut self, file: &Version) {
+        self.reads.retain(|read| !read.version.is_of_same_file(file));
+        self.paths.0.retain(|_, input| !input.version.is_of_same_file(file));
     }
 
     /// Returns the descriptor of one that has changed, and otherwise forgets those that are settled.
@@ -72,38 +82,55 @@ impl Inputs {
     }
 
     /// Returns false if a second run could not get the same at each open, or there is no room to remember this one.
-    pub fn add(&mut self, path: &Path, version: Version) -> bool {
+    pub fn add(&mut self, path: &Path, name: &Path, version: Version) -> bool {
         if self.0.len() >= MOST_PATHS {
             return false;
         }
-        let input = self.0.entry(path.to_owned()).or_insert(Input { version, opens: 0 });
+        let input = self.0.entry(path.to_owned()).or_insert(Input {
+            name: name.to_owned(),
+            version,
+            opens: 0,
+            reached: version.len,
+        });
         input.opens += 1;
-        input.version == version
+        input.version.has_same_bytes(&version)
     }
 
     /// Adds the opens that an earlier run had made, and this one had not got to. Returns false if the two disagree on a file.
     pub fn add_all(&mut self, others: &Self) -> bool {
         others.0.iter().all(|(path, other)| {
-            let input = self.0.entry(path.clone()).or_insert(Input { opens: 0, ..*other });
+            let input = self.0.entry(path.clone()).or_insert(Input { opens: 0, ..other.clone() });
             input.opens += other.opens;
-            input.version == other.version
+            input.reached = input.reached.max(other.reached);
+            input.version.has_same_bytes(&other.version)
         })
     }
 
+    /// The file is still open at this position.
+    pub fn note_position(&mut self, file: &Version, position: u64) {
+        let is_only_open = |input: &&mut Input| input.opens == 1 && input.version.is_of_same_file(file);
+        self.0.values_mut().filter(is_only_open).filter(|_| position > 0).for_each(|input| input.reached = position);
+    }
+
     /// What this open has to give, unless the first run had not got so far.
-    pub fn take(&mut self, path: &Path) -> Option<Version> {
+    pub fn take(&mut self, path: &Path) -> Option<Input> {
         let input = self.0.get_mut(path)?;
         input.opens -= 1;
-        if input.opens == 0 { self.0.remove(path).map(|input| input.version) } else { Some(input.version) }
+        if input.opens == 0 { self.0.remove(path) } else { Some(input.clone()) }
     }
 
     /// Waits for their file servers.
     pub fn are_unchanged(&self, root: &File) -> bool {
-        let version = |path| {
-            let place = openat2(root, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::IN_ROOT)?;
-            private_mounts::status(place, AtFlags::STATX_FORCE_SYNC).map(Version::of)
+        let find = |path, flags| {
+            openat2(root, path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::IN_ROOT)
         };
-        self.0.iter().all(|(path, input)| version(path).is_ok_and(|version| version == input.version))
+        self.0.iter().all(|(path, input)| {
+            // The keeper cannot follow a link into /proc/self. The repeated open will show if that has changed.
+            let behind_link = |_| find(path, OFlags::NOFOLLOW).and_then(|_| find(&input.name, OFlags::empty()));
+            let place = find(path, OFlags::empty()).or_else(behind_link).map_err(io::Error::from);
+            let status = place.and_then(|place| private_mounts::status(place, AtFlags::STATX_FORCE_SYNC));
+            status.is_ok_and(|status| Version::of(status).has_same_bytes(&input.version))
+        })
     }
 }
 

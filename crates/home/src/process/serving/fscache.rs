@@ -102,6 +102,9 @@ impl Process {
 
     /// A thread is entering a call that the job's filter shows.
     pub async fn handle_exposure(&mut self, nr: u64, args: &[u64; 6]) {
+        if roam_abi::filter::watches_reads(nr, args) {
+            self.job.watches_reads.set(true);
+        }
         match exposure(nr, args) {
             Some(Exposure::Descriptors) => {
                 self.shared_files = SharedFiles::default();

@@ -56,7 +56,11 @@ impl Process {
             }
         }
         self.review_deputys_niceness(&call);
-        self.check_owed_reads()?;
+        self.check_owed_inputs(if let Request::Packet(it) = &call.request {
+            Some((it.nr(), *it.args()))
+        } else {
+            None
+        })?;
         let (tid, is_held) = (call.tid, self.record.is_held_here());
         match &call.request {
             Request::Packet(packet) if spare::shows_own(packet) => self.record.dismiss_spare().await?,

@@ -123,11 +123,16 @@ impl Process {
         files.filter(|file| file.view.is_none()).map(|file| file.pid).collect()
     }
 
-    /// For a process that is about to leave. Once the job has spread, each process looks at its own descriptors instead.
+    /// For a process that is about to leave. Before the job has spread, no filter has shown who has opened whose memory.
     pub fn check_unreached(&self) -> anyhow::Result<()> {
-        let reaches_it = |other: Pid| other != self.pid && self.reached_by_descriptors(other).contains(&self.pid);
-        let is_reached = !self.job.has_spread.get() && self.job.processes.all().iter().any(|it| reaches_it(it.pid));
-        anyhow::ensure!(!is_reached, REACHED);
+        let holders = if self.job.has_spread.get() { Vec::new() } else { self.job.processes.all() };
+        for holder in holders {
+            let reached = self.reached_by_descriptors(holder.pid).into_iter().filter(|pid| *pid != holder.pid);
+            for record in reached.filter_map(|pid| self.job.record(pid)) {
+                record.facts.borrow_mut().needed_at_home = Some(REACHED.to_owned());
+            }
+        }
+        anyhow::ensure!(self.record.facts.borrow().needed_at_home.is_none(), REACHED);
         Ok(())
     }
 }
