@@ -275,8 +275,9 @@ impl Process {
     fn refuse(&mut self, to: Option<NodeId>, reason: String, asked: bool) {
         self.placing.refused();
         let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
-        // A vfork or a native call is over in a moment, and a death needs no explaining.
+        // A vfork, a native call or a wait ends by itself, and a death needs no explaining.
         let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some()
+            || reason.starts_with(queues::WAITING)
             || self.threads.are_dying()
             || self.record.is_recovering()
             || self.record.is_cut_off();

@@ -11,6 +11,9 @@ use crate::record::MoveOrder;
 use crate::trace::views::BlockedCall;
 use crate::trace::{obstacles, servers};
 
+/// Begins the reason for such a refusal.
+pub const WAITING: &str = "it is waiting";
+
 impl Process {
     /// Fails if a thread is in a wait that may last for ever and in which others can see it, unless its process has to leave its host.
     pub(super) fn check_waits_for(&self, cause: &Cause) -> anyhow::Result<()> {
@@ -28,7 +31,7 @@ impl Process {
         let mut in_calls = running.filter(|thread| thread.slot.as_ref().is_none_or(|slot| slot.posted.is_some()));
         in_calls
             .find_map(|thread| servers::visible_wait(&thread.tracee))
-            .map_or(Ok(()), |what| anyhow::bail!("it is waiting {what}"))
+            .map_or(Ok(()), |what| anyhow::bail!("{WAITING} {what}"))
     }
 
     /// Returns when a halt would interrupt no such wait. Those of a deputy are brief, and one at home makes this fail.
