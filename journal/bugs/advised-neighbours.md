@@ -7,7 +7,7 @@ A model reviewing the code got EFAULT for an arena whose pieces all had `MADV_RA
 A move did not bring back the flags `rr`, `sr` and `mg`, and added `lf` to a lock. The code that closes seams took each difference for the program's own.
 
 ## Fix
-The three are traits of a mapping now, and `lf` counts as incidental. Both lists stand together in `image/src/memory.rs`.
+The first two are traits of a mapping now, and `mg` and `lf` count as incidental. Carrying `mg` too [hung the move](mergeable-hangs-move.md). Both lists stand together in `image/src/memory.rs`.
 
 ## Test
 `tests/cases/advised-neighbours`, which fails at b1890f55.

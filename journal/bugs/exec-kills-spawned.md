@@ -13,4 +13,4 @@ The host refuses an exec while the body has a vfork child, or a birth is on its 
 `tests/cases/exec-kills-spawned`, which fails at b1890f55.
 
 ## Cost
-Such an exec first brings the process's memory home.
+Such an exec first brings the process's memory home. A guest that is larger than home [is killed for that](needless-return-kills.md), as for any call that needs home (`tests/cases/needed-home-too-small`). The fix stays, since the old bug silently killed the child at any size.

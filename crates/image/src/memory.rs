@@ -15,7 +15,7 @@ use roam_stub::layout::ZONE;
 use crate::script::Script;
 
 /// How a trait shows in `VmFlags`, and the `mmap` flag or the advice that brings it back.
-const TRAITS: [(Trait, &str, i32, i32); 12] = [
+const TRAITS: [(Trait, &str, i32, i32); 11] = [
     (Trait::GrowsDown, "gd", libc::MAP_GROWSDOWN, 0),
     (Trait::NoReserve, "nr", libc::MAP_NORESERVE, 0),
     (Trait::DontFork, "dc", 0, libc::MADV_DONTFORK),
@@ -27,10 +27,9 @@ const TRAITS: [(Trait, &str, i32, i32); 12] = [
     (Trait::Locked, "lo", 0, 0),
     (Trait::Random, "rr", 0, libc::MADV_RANDOM),
     (Trait::Sequential, "sr", 0, libc::MADV_SEQUENTIAL),
-    (Trait::Mergeable, "mg", 0, libc::MADV_MERGEABLE),
 ];
 /// The `VmFlags` that a move can change, or that keep no mappings apart. Any other that a program can set has to be a trait.
-pub(crate) const INCIDENTAL: [&str; 5] = ["ac", "nr", "sd", "gu", "lf"];
+pub(crate) const INCIDENTAL: [&str; 6] = ["ac", "nr", "sd", "gu", "lf", "mg"];
 
 /// The kernel refuses one allocation that is larger than the machine, but merges smaller ones into a mapping that is.
 /// So such a mapping is rebuilt in pieces.
@@ -151,7 +150,7 @@ pub fn refresh(script: &mut Script, mapping: &Mapping) {
     advise(script, mapping);
 }
 
-/// For a deputy's mapping of a file, whose body can take this advice back unseen. `refresh` gives what is left of it again.
+/// For a deputy's mapping of a file or of shared memory, whose body can take this advice back unseen. `refresh` gives what is left of it again.
 pub fn take_back_advice(script: &mut Script, mapping: &Mapping) {
     let [start, len] = span(&mapping.range);
     for (given, opposite) in [
@@ -160,7 +159,13 @@ pub fn take_back_advice(script: &mut Script, mapping: &Mapping) {
         (Trait::Random, libc::MADV_NORMAL),
         (Trait::Sequential, libc::MADV_NORMAL),
     ] {
-        if matches!(mapping.backing, Backing::File { .. }) && mapping.traits.contains(&given) {
+        let is_kept = match mapping.backing {
+            Backing::Anonymous => false,
+            Backing::File { .. } => true,
+            // The deputy's is the real one, which its forks must not get.
+            Backing::Shared(_) => opposite == libc::MADV_NORMAL,
+        };
+        if is_kept && mapping.traits.contains(&given) {
             script.call(libc::SYS_madvise, &[start, len, opposite as u64]);
         }
     }

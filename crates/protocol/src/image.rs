@@ -136,7 +136,6 @@ pub enum Trait {
     Locked,
     Random,
     Sequential,
-    Mergeable,
 }
 
 /// The kernel's own pages in a process. They stay as they are in the deputy, and a body gets stand-ins.
