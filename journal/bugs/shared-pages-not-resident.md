@@ -13,3 +13,7 @@ By reading: `mincore` runs in the body, whose stand-in maps an empty file. `map_
 
 ## State
 Open. `tests/cases/shared-pages-not-resident` shows it, and is expected to fail.
+
+## What was tried
+To give `MAP_POPULATE` to the deputy allocated the page, in 3 runs of 3. It was not kept, since the deputy would then fill home's memory with no brake. For `mincore`, a return home was considered,
+but `tests/programs/ipc/segments.c` calls it on shared memory and must stay away. The deputy would have to answer it, which needs a shape for its vector in the call table.
