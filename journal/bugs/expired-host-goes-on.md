@@ -12,7 +12,7 @@ Only a handshake looked at the date, and gossip takes no certificate.
 The socket under each link fails when the other node's term is over (`net/src/guarded.rs`). A link may rightly outlast the certificate with which it was made. So from half way through that, its process asks the daemon, which calls the
 other node and looks at its present certificate (`net/src/terms.rs`). None of that depends on the expired node's good will.
 
-A node that has not renewed gives a last call an hour before the end, or a quarter of the lifetime. Since its own processes elsewhere would now be lost too, it turns its hosts' answers into last calls. At the end it says goodbye and leaves gossip (`daemon/src/expiry.rs`).
+A node that has not renewed gives a last call an hour before the end, or a quarter of the lifetime. Since its own processes elsewhere would now be lost too, its jobs act as if each of their hosts had given one. At the end it says goodbye and leaves gossip (`daemon/src/expiry.rs`).
 
 Sending the renewed certificate over each link was rejected, since pages and relays have connections with no room for other messages. The first draft had the expired node mark all others as having left. If its clock were then corrected, it would have spread that.
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use roam_net::enrolment;
 use roam_net::identity::Notice;
-use roam_protocol::local::{Advice, Destination};
 use roam_protocol::placement::Pressure;
 use roam_protocol::{NodeId, Peer};
 use tokio::task::spawn_local;
@@ -78,18 +77,18 @@ impl Daemon {
         self.find_member(node).await.ok().or(foreigner.map(|address| Peer { node: node.clone(), address }))
     }
 
-    async fn leave_before_expiry(self: &Rc<Self>) {
+    async fn leave_before_expiry(&self) {
         let (mut was_expiring, mut had_expired) = (false, false);
         while self.identity.term().is_some() {
             let (is_expiring, has_expired) = (self.is_expiring(), self.has_expired());
             if is_expiring {
                 self.placing.tell(|placer| placer.ledger.set_drain(Some(Pressure::Shutdown)));
+                self.keepers.borrow().tell_to_leave_hosts();
             }
             if is_expiring && !was_expiring {
                 tracing::warn!(
                     "the certificate is running out, so guests must leave and this node's processes come home"
                 );
-                spawn_local(self.clone().call_processes_home());
             } else if was_expiring && !is_expiring {
                 self.resume();
             }
@@ -98,21 +97,6 @@ impl Daemon {
                 self.leave_cluster();
             }
             (was_expiring, had_expired) = (is_expiring, has_expired);
-            sleep(PAUSE).await;
-        }
-    }
-
-    /// Has each job ask its hosts again, since their answers are now turned into last calls.
-    async fn call_processes_home(self: Rc<Self>) {
-        while self.is_expiring() {
-            let (rows, jobs) = (self.jobs(None).await, self.keepers.borrow().specs());
-            for job in jobs {
-                for host in rows.iter().filter(|(_, row)| row.job == job.job).flat_map(|(_, row)| &row.hosts) {
-                    if self.gossip.members.borrow().is_up(host) {
-                        self.advise(job.key, Advice::Prompt(Destination::Node(host.clone())));
-                    }
-                }
-            }
             sleep(PAUSE).await;
         }
     }

@@ -74,6 +74,10 @@ impl Keepers {
         self.connected.iter().filter(|(key, _)| **key != job).map(|(_, keeper)| keeper.cores).sum()
     }
 
+    pub fn tell_to_leave_hosts(&self) {
+        self.connected.values().for_each(|keeper| _ = keeper.outbox.try_send(ToKeeper::LeaveHosts));
+    }
+
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }

@@ -328,6 +328,8 @@ pub enum ToKeeper {
     Advice(Advice),
     /// Those of all other nodes.
     SpareCores(u32),
+    /// Home's certificate is running out, which is like a last call from every host.
+    LeaveHosts,
     Surroundings(Surroundings),
     Contact(crate::rejoin::Contact),
     /// Word of who is a member, for the process's identity to heed.

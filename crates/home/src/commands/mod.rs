@@ -8,6 +8,7 @@ mod listing;
 mod verdict;
 mod why;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -54,6 +55,10 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
             Incoming::Message(ToKeeper::Contact(contact), _) => {
                 job.links.outages().note_contact(contact);
                 job.reports.is_home_cut_off.set(job.links.outages().is_home_cut_off());
+            }
+            Incoming::Message(ToKeeper::LeaveHosts, _) => {
+                let hosts: HashSet<_> = job.processes.all().iter().filter_map(|record| record.host()).collect();
+                hosts.into_iter().for_each(|host| _ = job.last_calls.send(host));
             }
             Incoming::Message(ToKeeper::Notice(notice), _) => job.identity.heed(&notice),
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
