@@ -12,4 +12,4 @@ Certificates have rcgen's default start, 1975.
 They are judged by a time that is never earlier than that (`net/src/identity.rs`). An earlier start would have helped only new certificates.
 
 ## Test
-`tests/cases/clock-at-1970`. The fix costs nothing.
+`tests/cases/slow/clock-at-1970`. The fix costs nothing.

@@ -10,7 +10,7 @@ A seccomp listener takes its lock interruptibly. If a stop meets that wait, a po
 The runner wakes for an error too, polls again after one, and repeats an interrupted answer. Which of the three the case had met was not traced.
 
 ## Test
-`tests/cases/pause-loses-call`, which fails at b1890f55.
+`tests/cases/slow/pause-loses-call`, which fails at b1890f55.
 
 ## Cost
 None.
