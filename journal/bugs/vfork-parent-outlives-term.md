@@ -15,4 +15,4 @@ While a `vfork` lasts, the keeper looks for a fatal signal four times a second. 
 `tests/cases/vfork-parent-outlives-term`.
 
 ## Cost, and what is left
-At home, a process whose parent is outside the job cannot be given its true status, and still waits (`tests/cases/vfork-first-outlives-term`). Linux cannot detach from a thread that is not stopped. A signal that dumps core waits too.
+At home, a process whose parent is outside the job cannot be given its true status, and still waits (`tests/cases/vfork-first-outlives-term`). Linux cannot detach from a thread that is not stopped. A signal that dumps core waits too, but so it does natively: the same program with SIGQUIT had not ended after 5 s without roam, in 2 runs of 2.
