@@ -22,4 +22,4 @@ Two first versions failed the new case. Link threads answered an open that faile
 ## Cost
 A process whose input has changed is lost, where it used to go on. That includes a folder that it had listed and that has gained a file.
 While anything is owed, calls go through the process's task, and at home it is followed (some 70 µs a call). For a file that is read only by `pread`, that lasts until the file is closed.
-A position is only a guide: a program that seeks past the old position and back is no longer checked. Answers to `stat` and `access` are not owed.
+A position is only a guide: see [rewound-after-seek](rewound-after-seek.md). Answers to `stat` and `access` are not owed.

@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 __attribute__((target("rdrnd"))) static void await(const char *file, const char *polled) {
@@ -27,6 +28,7 @@ static void *idle(void *nothing) {
 int main(int count, char **words) {
     char text[6] = "", *mapping = text;
     int input = -1, bad = 0;
+    struct stat status;
     pthread_create(&(pthread_t){0}, NULL, idle, NULL);
     for (char *step = words[1]; *step && !bad; step++) {
         switch (*step) {
@@ -37,12 +39,19 @@ int main(int count, char **words) {
         case 'o': input = open("input", O_RDONLY); break;
         case 'O': input = open("input", O_RDWR); break;
         case 'l': input = open(realpath("input", NULL), O_RDONLY); break;
+        case 'L': input = open(!lstat("input", &status) && S_ISLNK(status.st_mode) ? realpath("input", NULL) : "input", O_RDONLY); break;
+        case 's': bad = lseek(input, 0, SEEK_END) < 0; break;
+        case 'S': bad = lseek(input, 0, SEEK_SET) < 0; break;
+        case 'k': bad = !access("due", F_OK) && rename("due", "saved"); break;
+        case 'z': strcpy(text, !stat("input", &status) && status.st_size == 6 ? "first" : "other"); break;
         case 'c': close(input); break;
         case 'r': bad = read(input, text, 5) != 5; break;
         case 'p': bad = pread(input, text, 5, 0) != 5; break;
         case 'w': bad = pwrite(input, "more\n", 5, 6) != 5; break;
         case 'm': mapping = mmap(NULL, 5, PROT_READ, MAP_PRIVATE, input, 0); break;
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
+        case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
+        case 'T': mapping[5] = '!'; break;
         case 't': memcpy(text, mapping, 5); break;
         case 'd': closedir(opendir("folder")); break;
         }

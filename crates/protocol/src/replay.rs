@@ -79,6 +79,8 @@ pub struct Entries {
     pub turns: u32,
     /// The cached files that they read.
     pub files: Vec<CacheLease>,
+    /// The descriptors in which they seek, or read at an offset.
+    pub jumped: Vec<i32>,
 }
 
 /// Drawn by home for one image.

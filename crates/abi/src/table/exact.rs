@@ -168,6 +168,18 @@ pub fn removes_name(nr: u64) -> bool {
     [SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2].contains(&(nr as i64))
 }
 
+pub fn reads_link(nr: u64) -> bool {
+    [SYS_readlink, SYS_readlinkat].contains(&(nr as i64))
+}
+
+/// Whether, after this call, the position of its descriptor no longer tells what has been read.
+pub fn jumps(nr: u64, &[_, offset, whence, ..]: &[u64; 6]) -> bool {
+    match nr as i64 {
+        libc::SYS_lseek => (offset, whence as i32) != (0, SEEK_CUR),
+        nr => [SYS_pread64, SYS_preadv, SYS_preadv2].contains(&nr),
+    }
+}
+
 /// What a call wants to know of a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Want {

@@ -389,6 +389,7 @@ impl Loan {
             _ if result < 0 => false,
             _ if roam_abi::opens::is_open(nr) => true,
             libc::SYS_pidfd_getfd => true,
+            _ if self.threads.len() > 1 && table::exact::reads_link(nr) => true,
             _ if self.threads.len() > 1 && signalled_thread(packet).is_some() => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),

@@ -22,6 +22,7 @@ mod thread;
 mod later_images;
 mod life;
 mod moving;
+mod owed_inputs;
 mod recovering;
 mod rewinding;
 mod serving;

@@ -3,13 +3,12 @@
 //! That is for threads that race, whose replay goes another way. It is allowed only while the process has had no effect
 //! (`recovery::effects`). To everybody, itself included, it has then merely stood still since the image.
 
-use std::path::Path;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use roam_abi::cpu::{SignalInfo, signal_bit};
-use roam_abi::opens::Open;
 use roam_image::script::Script;
 use roam_os::private_mounts;
 use roam_os::procfs::Fields;
@@ -30,8 +29,9 @@ use crate::files::mapped::Version;
 use crate::recovery::Log;
 use crate::recovery::descriptors::{self, Descriptors, SharedChannels};
 use crate::recovery::effects::{NUDGE, Origin, ThreadOrigin, is_nudge};
-use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead};
+use crate::recovery::inputs::{self, OwedInputs};
 use crate::recovery::jvm_counters::JvmCounters;
+use crate::recovery::mapped_inputs::MappedInput;
 use crate::trace::saved_call::SavedCall;
 
 /// Files whose servers take longer to answer may have changed.
@@ -55,6 +55,7 @@ impl Process {
             threads: image.threads.iter().map(origin_of).collect::<Option<_>>()?,
             handled: handled_signals(self.pid).ok()?,
             descriptors: Descriptors::of(&leader.task().ok()?, &unshared(), &self.recovery.shared_channels)?,
+            mapped: MappedInput::all_of(&leader.task().ok()?, image).ok()?,
             jvm_counters: JvmCounters::of(&self.job.files, leader),
         })
     }
@@ -68,103 +69,6 @@ impl Process {
     /// It has a child, or a way to pass descriptors on.
     pub fn share_channels(&mut self) {
         self.recovery.shared_channels = SharedChannels::default();
-    }
-
-    /// For a thread that has finished an open, natively or for its body. Fails if the process has had to end.
-    pub fn follow_input(&mut self, tid: Pid, open: Open, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
-        let log = self.recovery.start.as_ref().filter(|_| self.threads.len() > 1).map(|start| start.log.clone());
-        let is_missing = [libc::ENOENT, libc::ENOTDIR, libc::EACCES].iter().any(|error| result == -i64::from(*error));
-        let is_followed = log.is_some() || !self.program.owed_inputs.is_empty();
-        if !is_followed || result < 0 && !is_missing {
-            return Ok(());
-        }
-        let (tracee, descriptor) = (&self.threads.at(tid)?.tracee, result as i32);
-        let (task, path) = (tracee.task()?, inputs::opened_path(tracee, open, args));
-        let is_plain = !is_missing && descriptors::is_plain(&task, descriptor);
-        let name = is_plain.then(|| task.read_link(&format!("fd/{descriptor}")).ok()).flatten();
-        if name.as_deref().is_some_and(inputs::is_made_up) {
-            return Ok(());
-        }
-        // A path such as /dev/stdin would lead elsewhere for the keeper.
-        let path =
-            path.filter(|path| is_missing || !path.starts_with("/dev") && !path.starts_with("/proc")).or(name.clone());
-        let version = is_plain.then(|| inputs::cached_version(&task, descriptor).ok()).flatten();
-        let owed = &mut self.program.owed_inputs;
-        if !open.only_reads(args) {
-            version.inspect(|file| owed.waive(file));
-            return Ok(());
-        }
-        match path.as_ref().and_then(|path| Some((path, owed.paths.take(path)?))) {
-            Some((path, before)) if !version.is_some_and(|now| now.has_same_bytes(&before.version)) => {
-                return self.lose_for_input(path);
-            }
-            Some((_, Input { version, reached, .. })) if version.is_file() => {
-                owed.reads.push(OwedRead { descriptor, version, until: Some(reached) })
-            }
-            _ => {}
-        }
-        match (log, path.zip(version)) {
-            (Some(log), Some(_)) if self.job.watches_reads.get() => {
-                log.effects().note("an open that its job may watch")
-            }
-            (Some(log), Some((path, version))) => log.effects().note_input(&path, &name.unwrap_or_default(), version),
-            (Some(log), None) if !is_missing => log.effects().note("the opening of a device or a pipe"),
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Before each call, by which it might act on what it has read. Fails if the process has had to end.
-    pub fn check_owed_inputs(&mut self, call: Option<(u64, [u64; 6])>) -> anyhow::Result<()> {
-        use libc::{
-            SYS_fallocate, SYS_ftruncate, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile, SYS_write, SYS_writev,
-        };
-        const WRITES: [i64; 8] = [
-            SYS_write,
-            SYS_writev,
-            SYS_pwrite64,
-            SYS_pwritev,
-            SYS_pwritev2,
-            SYS_sendfile,
-            SYS_ftruncate,
-            SYS_fallocate,
-        ];
-        if self.program.owed_inputs.is_empty() {
-            return Ok(());
-        }
-        let (task, owed) = (self.any_thread()?.task()?, &mut self.program.owed_inputs);
-        if let Some(descriptor) = owed.review_reads(&task) {
-            return self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?);
-        }
-        match call {
-            Some((nr, [descriptor, ..])) if WRITES.contains(&(nr as i64)) => {
-                inputs::cached_version(&task, descriptor as i32).iter().for_each(|file| owed.waive(file))
-            }
-            // The first run had not got so far, and from now on the paths may lead elsewhere by its own doing.
-            Some((nr, args)) if roam_abi::filter::changes_names(nr, &args) => owed.paths = Default::default(),
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// The same for a thread that is entering a call at home. If that fails, the call is not made.
-    pub fn check_owed_inputs_at_entry(&mut self, tid: Pid) -> anyhow::Result<()> {
-        if self.program.owed_inputs.is_empty() || !self.role.is_native() {
-            return Ok(());
-        }
-        let tracee = self.thread(tid)?.tracee.clone();
-        let call = tracee.registers()?;
-        self.check_owed_inputs(Some((call.orig_rax, call.args())))
-            .inspect_err(|_| _ = tracee.set_registers(call.outside_call()))
-    }
-
-    fn lose_for_input(&mut self, path: &Path) -> anyhow::Result<()> {
-        self.program.owed_inputs = OwedInputs::default();
-        self.lose(format!(
-            "it was rewound after the loss of its host; {}, which it had read, has changed since",
-            path.display()
-        ));
-        bail!("it has ended")
     }
 
     /// Leaves the deputy and the log as if the image had just been taken. Changes neither if there has been an effect after all.
@@ -209,22 +113,25 @@ impl Process {
     async fn confirm_inputs(&self, origin: &Origin, log: &Log) -> Option<OwedInputs> {
         let ((mut paths, read), task) = (log.effects().inputs(), self.any_thread().ok()?.task().ok()?);
         let (mut reads, earlier) = (origin.descriptors.reads(&task, &read)?, &self.program.owed_inputs);
-        for descriptor in origin.descriptors.opened_since(&task).ok()? {
+        let (mut links, has_jumped) = (log.effects().links(), |descriptor| log.effects().has_jumped(descriptor));
+        for descriptor in origin.descriptors.opened_since(&task).ok()?.into_iter().filter(|it| !has_jumped(*it)) {
             paths.note_position(&inputs::cached_version(&task, descriptor).ok()?, inputs::position(&task, descriptor));
         }
         let is_seen = self.job.watches_reads.get() && !(paths.is_empty() && reads.is_empty());
-        (!is_seen && paths.add_all(&earlier.paths)).then_some(())?;
+        (!is_seen && paths.add_all(&earlier.paths) && links.add_all(&earlier.links)).then_some(())?;
         reads.extend(earlier.reads.iter().filter(|read| origin.descriptors.kind(read.descriptor).is_some()));
-        let places =
-            reads.iter().map(|read| task.descriptor_place(read.descriptor).ok()).collect::<Option<Vec<_>>>()?;
-        let root = task.follow("root").ok()?;
+        let mut owed = OwedInputs { paths, reads, links, mapped: origin.mapped.clone() };
+        owed.distrust_positions(has_jumped);
+        let open = owed.reads.iter().map(|it| Some((task.descriptor_place(it.descriptor).ok()?.into(), it.version)));
+        let mapped = owed.mapped.iter_mut().map(|input| Some((input.find(&task)?.0, input.version)));
+        let (files, root) = (open.chain(mapped).collect::<Option<Vec<_>>>()?, task.follow("root").ok()?);
         let look = spawn_blocking(move || {
-            let is_unchanged = |(place, read): (_, &OwedRead)| {
+            let is_unchanged = |(place, before): &(OwnedFd, Version)| {
                 private_mounts::status(place, AtFlags::STATX_FORCE_SYNC)
-                    .is_ok_and(|now| Version::of(now).stamp() == read.version.stamp())
+                    .is_ok_and(|now| Version::of(now).stamp() == before.stamp())
             };
-            (places.iter().zip(&reads).all(is_unchanged) && paths.are_unchanged(&root))
-                .then_some(OwedInputs { paths, reads })
+            (files.iter().all(is_unchanged) && owed.paths.are_unchanged(&root) && owed.links.are_unchanged(&root))
+                .then_some(owed)
         });
         timeout(SERVER_PATIENCE, look).await.ok()?.ok()?
     }

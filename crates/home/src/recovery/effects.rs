@@ -16,6 +16,7 @@ use roam_abi::table;
 use roam_os::tracee::Wakeup;
 use roam_protocol::Pid;
 use roam_protocol::access::Access;
+use roam_protocol::fscache::MOST_DESCRIPTORS;
 use roam_protocol::link::{Call, Order, Outcome, Request};
 use roam_protocol::marshal::Packet;
 use tokio::time::Instant;
@@ -23,6 +24,8 @@ use tokio::time::Instant;
 use super::descriptors::{Descriptors, Kind};
 use super::inputs::Inputs;
 use super::jvm_counters::JvmCounters;
+use super::links::{Links, Reading};
+use super::mapped_inputs::MappedInput;
 use crate::files::mapped::Version;
 use crate::trace::interrupted::{Entry, Interrupted};
 use crate::trace::views::is_read;
@@ -38,6 +41,7 @@ pub struct Origin {
     /// The signals that have a handler. One that is for one use only is gone after it.
     pub handled: u64,
     pub descriptors: Descriptors,
+    pub mapped: Vec<MappedInput>,
     pub jvm_counters: Option<JvmCounters>,
 }
 
@@ -67,6 +71,8 @@ pub struct Effects {
     /// When it opened a file that it may be about to close. An image would not outlast that.
     opened_at: Option<Instant>,
     has_made_socket: bool,
+    /// The descriptors in which it has sought, or read at an offset. Once it is full, it stands for all.
+    jumped: HashSet<i32>,
 }
 
 struct Footprint {
@@ -79,6 +85,7 @@ struct Footprint {
     /// Those of them that it has read from.
     read: HashSet<i32>,
     inputs: Inputs,
+    links: Links,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,6 +107,7 @@ impl Effects {
             turns: 0,
             opened_at: None,
             has_made_socket: false,
+            jumped: HashSet::new(),
         }
     }
 
@@ -122,6 +130,20 @@ impl Effects {
     /// What it has opened since then, and which of the origin's descriptors it has read from.
     pub fn inputs(&self) -> (Inputs, HashSet<i32>) {
         (self.stored.inputs.clone(), self.stored.read.clone())
+    }
+
+    pub fn links(&self) -> Links {
+        self.stored.links.clone()
+    }
+
+    pub fn has_jumped(&self, descriptor: i32) -> bool {
+        self.jumped.len() >= MOST_DESCRIPTORS || self.jumped.contains(&descriptor)
+    }
+
+    pub fn note_jump(&mut self, descriptor: i32) {
+        if !self.has_jumped(descriptor) {
+            self.jumped.insert(descriptor);
+        }
     }
 
     /// Set if it could neither be rewound nor, most likely, be replayed: the time of its latest effect.
@@ -163,7 +185,13 @@ impl Effects {
                 self.has_made_socket |= exposure(packet.nr(), packet.args()).is_some();
                 match packet.nr() as i64 {
                     _ if is_open(packet.nr()) => self.opened_at = Some(Instant::now()),
-                    libc::SYS_close => self.opened_at = None,
+                    _ if table::exact::jumps(packet.nr(), packet.args()) => self.note_jump(packet.args()[0] as i32),
+                    libc::SYS_close => {
+                        self.opened_at = None;
+                        if self.jumped.len() < MOST_DESCRIPTORS {
+                            self.jumped.remove(&(packet.args()[0] as i32));
+                        }
+                    }
                     _ => {}
                 }
                 table::name(packet.nr()).into()
@@ -204,6 +232,12 @@ impl Effects {
     pub fn note_input(&mut self, path: &Path, name: &Path, version: Version) {
         self.judge("the opening of a file that has changed", |footprint| {
             footprint.latest_effect.is_none() && !footprint.inputs.add(path, name, version)
+        });
+    }
+
+    pub fn note_link(&mut self, reading: &Reading, target: &[u8]) {
+        self.judge("the reading of a link that has changed", |footprint| {
+            footprint.latest_effect.is_none() && !footprint.links.add(reading, target, 1)
         });
     }
 
@@ -253,6 +287,7 @@ impl Footprint {
             closed: HashSet::new(),
             read: HashSet::new(),
             inputs: Inputs::default(),
+            links: Links::default(),
         }
     }
 

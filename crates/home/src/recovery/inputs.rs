@@ -7,19 +7,22 @@ use std::collections::HashMap;
 use std::ffi::{CStr, OsStr};
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use roam_abi::opens::Open;
+use roam_abi::table::{self, Arg};
 use roam_os::private_mounts;
 use roam_os::procfs::Fields;
 use roam_os::task::Task;
 use roam_os::tracee::Tracee;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, openat2};
 
+use super::links::Links;
+use super::mapped_inputs::MappedInput;
 use crate::files::mapped::Version;
 
-const MOST_PATHS: usize = 4096;
+pub const MOST_PATHS: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Inputs(HashMap<PathBuf, Input>);
@@ -30,8 +33,8 @@ pub struct Input {
     name: PathBuf,
     pub version: Version,
     opens: u64,
-    /// How far it has been read, at most.
-    pub reached: u64,
+    /// How far it has been read, if that is known.
+    pub reached: Option<u64>,
 }
 
 /// What a process had read before it was rewound, and has yet to read again.
@@ -39,6 +42,8 @@ pub struct Input {
 pub struct OwedInputs {
     pub paths: Inputs,
     pub reads: Vec<OwedRead>,
+    pub links: Links,
+    pub mapped: Vec<MappedInput>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,12 +56,43 @@ pub struct OwedRead {
 
 impl OwedInputs {
     pub fn is_empty(&self) -> bool {
-        self.paths.is_empty() && self.reads.is_empty()
+        self.paths.is_empty() && !self.need_every_call()
+    }
+
+    /// Whether it is not enough to see the process's opens and its changes of names.
+    pub fn need_every_call(&self) -> bool {
+        !(self.reads.is_empty() && self.links.is_empty() && self.mapped.is_empty())
+    }
+
+    /// Only their close settles the reads from these descriptors.
+    pub fn distrust_positions(&mut self, has_jumped: impl Fn(i32) -> bool) {
+        self.reads.iter_mut().filter(|read| has_jumped(read.descriptor)).for_each(|read| read.until = None);
+    }
+
+    /// The process itself is changing where this path leads, and what its folder lists.
+    pub fn waive_name(&mut self, changed: &Path) {
+        let is_affected = |path: &Path| path.starts_with(changed) || changed.parent() == Some(path);
+        self.paths.0.retain(|path, input| !is_affected(path) && !is_affected(&input.name));
+        self.links.waive_under(changed);
+    }
+
+    /// Returns the name of a mapped file that has changed, and forgets those that are no longer mapped.
+    pub fn review_mapped(&mut self, process: &Task) -> Option<PathBuf> {
+        let mut changed = None;
+        self.mapped.retain_mut(|input| {
+            let Some((_, now)) = input.find(process) else { return false };
+            if now.stamp() != input.version.stamp() {
+                changed = Some(input.name.clone());
+            }
+            true
+        });
+        changed
     }
 
     /// The process is changing this file itself, which is no loss to it.
     pub fn waive(&mut self, file: &Version) {
         self.reads.retain(|read| !read.version.is_of_same_file(file));
+        self.mapped.retain(|input| !input.version.is_of_same_file(file));
         self.paths.0.retain(|_, input| !input.version.is_of_same_file(file));
     }
 
@@ -86,12 +122,8 @@ impl Inputs {
         if self.0.len() >= MOST_PATHS {
             return false;
         }
-        let input = self.0.entry(path.to_owned()).or_insert(Input {
-            name: name.to_owned(),
-            version,
-            opens: 0,
-            reached: version.len,
-        });
+        let input =
+            self.0.entry(path.to_owned()).or_insert(Input { name: name.to_owned(), version, opens: 0, reached: None });
         input.opens += 1;
         input.version.has_same_bytes(&version)
     }
@@ -101,15 +133,16 @@ impl Inputs {
         others.0.iter().all(|(path, other)| {
             let input = self.0.entry(path.clone()).or_insert(Input { opens: 0, ..other.clone() });
             input.opens += other.opens;
-            input.reached = input.reached.max(other.reached);
+            input.reached = input.reached.zip(other.reached).map(|(own, other)| own.max(other));
             input.version.has_same_bytes(&other.version)
         })
     }
 
-    /// The file is still open at this position.
+    /// The file is still open, and has been read straight to this position.
     pub fn note_position(&mut self, file: &Version, position: u64) {
+        let reached = if position > 0 { position } else { file.len };
         let is_only_open = |input: &&mut Input| input.opens == 1 && input.version.is_of_same_file(file);
-        self.0.values_mut().filter(is_only_open).filter(|_| position > 0).for_each(|input| input.reached = position);
+        self.0.values_mut().filter(is_only_open).for_each(|input| input.reached = Some(reached));
     }
 
     /// What this open has to give, unless the first run had not got so far.
@@ -119,11 +152,14 @@ impl Inputs {
         if input.opens == 0 { self.0.remove(path) } else { Some(input.clone()) }
     }
 
+    /// Whether this was no link, but one of these or a folder above it.
+    pub fn was_on_the_way(&self, path: &Path) -> bool {
+        self.0.values().any(|input| input.name.starts_with(path))
+    }
+
     /// Waits for their file servers.
     pub fn are_unchanged(&self, root: &File) -> bool {
-        let find = |path, flags| {
-            openat2(root, path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::IN_ROOT)
-        };
+        let find = |path, flags| find(root, path, flags);
         self.0.iter().all(|(path, input)| {
             // The keeper cannot follow a link into /proc/self. The repeated open will show if that has changed.
             let behind_link = |_| find(path, OFlags::NOFOLLOW).and_then(|_| find(&input.name, OFlags::empty()));
@@ -134,12 +170,26 @@ impl Inputs {
     }
 }
 
-/// The path, from its root, of the open that the thread has just finished.
-pub fn opened_path(thread: &Tracee, open: Open, args: &[u64; 6]) -> Option<PathBuf> {
+pub fn find(root: &File, path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+    openat2(root, path, flags | OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::IN_ROOT)
+}
+
+/// The paths, from its root, that one of the thread's calls looks up.
+pub fn named_paths(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<PathBuf> {
+    let shape = table::shape(nr, args).unwrap_or_default();
+    // The target of a new link is only text.
+    let first = usize::from(matches!(nr as i64, libc::SYS_symlink | libc::SYS_symlinkat));
+    let folder_of = |path: usize| path.checked_sub(1).filter(|at| matches!(shape[*at], Arg::Fd));
+    let paths = (first..shape.len()).filter(|at| matches!(shape[*at], Arg::Path));
+    paths.filter_map(|at| whole_path(thread, args, folder_of(at), at)).collect()
+}
+
+/// The same for one path. `folder` and `path` are indices of arguments.
+pub fn whole_path(thread: &Tracee, args: &[u64; 6], folder: Option<usize>, path: usize) -> Option<PathBuf> {
     let mut bytes = vec![0; libc::PATH_MAX as usize];
-    let len = thread.read_some(args[open.path?], &mut bytes);
+    let len = thread.read_some(args[path], &mut bytes);
     let path = Path::new(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()));
-    let start = match open.folder.map(|at| args[at] as i32) {
+    let start = match folder.map(|at| args[at] as i32) {
         _ if path.is_absolute() => return Some(path.to_owned()),
         None | Some(libc::AT_FDCWD) => "cwd".to_owned(),
         Some(folder) => format!("fd/{folder}"),

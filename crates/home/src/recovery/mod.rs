@@ -6,6 +6,8 @@ pub mod descriptors;
 pub mod effects;
 pub mod inputs;
 pub mod jvm_counters;
+pub mod links;
+pub mod mapped_inputs;
 mod store;
 pub mod watchdog;
 
@@ -98,6 +100,7 @@ impl Log {
     pub fn add_entries(&self, entries: &Entries, cache: &CacheServer) {
         let files: Vec<_> = entries.files.iter().filter_map(|file| Some((*file, cache.pin(*file)?))).collect();
         self.effects().count_turns(entries.turns);
+        entries.jumped.iter().for_each(|descriptor| self.effects().note_jump(*descriptor));
         if !entries.files.is_empty() {
             self.effects().note_cached_reads();
         }

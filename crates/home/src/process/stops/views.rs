@@ -95,7 +95,7 @@ impl Process {
             && !self.record.is_held_here()
             && (self.program.views.calls_to_follow > 0
                 || self.is_followed_for_filters()
-                || !self.program.owed_inputs.reads.is_empty()
+                || self.program.owed_inputs.need_every_call()
                 || self.has_cause_to_follow() && has_budget())
     }
 
@@ -157,9 +157,7 @@ impl Process {
     /// The result that a finished call would have had natively. After an error, it must be made again at home.
     pub async fn amend_call(&mut self, tid: Pid, nr: u64, args: [u64; 6], result: i64) -> anyhow::Result<i64> {
         let may_read = self.program.views.is_reader || self.role.is_native();
-        if let Some(open) = Open::of(nr) {
-            self.follow_input(tid, open, &args, result)?;
-        }
+        self.follow_inputs(tid, nr, &args, result)?;
         match nr as i64 {
             _ if result < 0 => {}
             _ if is_open(nr) => self.note_descriptor(tid, result as i32).await,

@@ -114,7 +114,7 @@ impl Body {
         Ok(*self.thread(tid)?.scopes.own.get_or_insert_with(|| session.cache.borrow_mut().answers.new_thread_scope()))
     }
 
-    /// Writes its outputs, and logs it. Returns false if the buffers do not take them.
+    /// Writes its outputs, and logs it. Returns false if the call has to go home after all.
     fn give_answer(
         &mut self,
         tid: Pid,
@@ -123,6 +123,11 @@ impl Body {
         answer: &Answer,
         is_leased: bool,
     ) -> bool {
+        // Threads may be rewound, and for that home has to know the links that they have read.
+        if self.session.is_logged && self.threads.len() > 1 && table::exact::reads_link(notice.nr) && answer.result > 0
+        {
+            return false;
+        }
         let memory = self.threads.get(&tid).map(|thread| Window { thread: thread.tracee(), regions: None });
         if !memory.is_some_and(|memory| receipt.unpack(&answer.outputs, &memory)) {
             return false;

@@ -102,6 +102,12 @@ impl Kept {
         self.unsent.bytes.len() >= if is_old { 1 } else { SENT_FROM_BYTES }
     }
 
+    pub fn note_jump(&mut self, descriptor: i32) {
+        if !self.unsent.jumped.contains(&descriptor) {
+            self.unsent.jumped.push(descriptor);
+        }
+    }
+
     pub fn take_unsent(&mut self) -> Entries {
         self.sent_ns = monotonic_ns();
         std::mem::take(&mut self.unsent)

@@ -99,6 +99,11 @@ impl Log {
 
     /// For a call that the runner has answered from what it knows of home's files.
     pub fn add_answer(&mut self, tid: Pid, notice: &Notice, value: impl FnOnce() -> Value) {
+        if let Self::Kept(kept) = self
+            && roam_abi::table::exact::jumps(notice.nr, &notice.args)
+        {
+            kept.note_jump(notice.args[0] as i32);
+        }
         self.add(|| Entry::Input { tid, key: key_of(notice), value: value() });
     }
 }

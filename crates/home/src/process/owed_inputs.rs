@@ -1,0 +1,189 @@
+//! Notes what a process reads while it could be rewound, and sees to it that it gets the same afterwards: see `recovery::inputs`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::bail;
+use roam_abi::opens::Open;
+use roam_abi::table::exact::{jumps, reads_link};
+use roam_protocol::Pid;
+use roam_protocol::access::Access;
+use roam_protocol::link::Request;
+
+use super::Process;
+use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead};
+use crate::recovery::links::Reading;
+use crate::recovery::{Log, descriptors};
+
+fn is_missing(result: i64) -> bool {
+    [libc::ENOENT, libc::ENOTDIR, libc::EACCES].iter().any(|error| result == -i64::from(*error))
+}
+
+impl Process {
+    /// For a thread that has finished a call, natively or for its body. Fails if the process has had to end.
+    pub fn follow_inputs(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
+        if result >= 0 {
+            self.waive_changed_names(tid, nr, args)?;
+        }
+        match Open::of(nr) {
+            Some(open) => self.follow_input(tid, open, args, result),
+            None if reads_link(nr) => self.follow_link(tid, nr, args, result),
+            None => Ok(()),
+        }
+    }
+
+    /// One thread cannot race, and is never rewound.
+    fn log_of_threads(&self) -> Option<Arc<Log>> {
+        self.recovery.start.as_ref().filter(|_| self.threads.len() > 1).map(|start| start.log.clone())
+    }
+
+    /// The first run had not got so far, and from now on these paths may lead elsewhere by its own doing.
+    fn waive_changed_names(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
+        if !self.program.owed_inputs.is_empty() && roam_abi::filter::changes_names(nr, args) {
+            for path in inputs::named_paths(&self.threads.at(tid)?.tracee, nr, args) {
+                self.program.owed_inputs.waive_name(&path);
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_link(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
+        let log = self.log_of_threads().filter(|_| result > 0);
+        let is_answer = result > 0 || is_missing(result) || result == -i64::from(libc::EINVAL);
+        if !is_answer || log.is_none() && self.program.owed_inputs.is_empty() {
+            return Ok(());
+        }
+        let (tracee, buffer) = (&self.threads.at(tid)?.tracee, if nr == libc::SYS_readlink as u64 { 1 } else { 2 });
+        let is_stored = |path: &PathBuf| !inputs::is_made_up(path) && !path.starts_with("/dev/fd");
+        let Some(path) = inputs::named_paths(tracee, nr, args).pop().filter(is_stored) else { return Ok(()) };
+        let target = if result > 0 { tracee.read(args[buffer], result as usize)? } else { Vec::new() };
+        let (reading, owed) = (Reading { path, room: args[buffer + 1] as u32 as usize }, &mut self.program.owed_inputs);
+        let has_changed = match owed.links.take(&reading) {
+            Some(before) => before != target,
+            None => result > 0 && owed.paths.was_on_the_way(&reading.path),
+        };
+        if has_changed {
+            return self.lose_for_input(&reading.path);
+        }
+        log.inspect(|log| log.effects().note_link(&reading, &target));
+        Ok(())
+    }
+
+    fn follow_input(&mut self, tid: Pid, open: Open, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
+        let (log, is_missing) = (self.log_of_threads(), is_missing(result));
+        let is_followed = log.is_some() || !self.program.owed_inputs.is_empty();
+        if !is_followed || result < 0 && !is_missing {
+            return Ok(());
+        }
+        let (tracee, descriptor) = (&self.threads.at(tid)?.tracee, result as i32);
+        let (task, path) = (tracee.task()?, open.path.and_then(|at| inputs::whole_path(tracee, args, open.folder, at)));
+        let is_plain = !is_missing && descriptors::is_plain(&task, descriptor);
+        let name = is_plain.then(|| task.read_link(&format!("fd/{descriptor}")).ok()).flatten();
+        if name.as_deref().is_some_and(inputs::is_made_up) {
+            return Ok(());
+        }
+        // A path such as /dev/stdin would lead elsewhere for the keeper.
+        let path =
+            path.filter(|path| is_missing || !path.starts_with("/dev") && !path.starts_with("/proc")).or(name.clone());
+        let version = is_plain.then(|| inputs::cached_version(&task, descriptor).ok()).flatten();
+        let owed = &mut self.program.owed_inputs;
+        if !open.only_reads(args) {
+            version.inspect(|file| owed.waive(file));
+            return Ok(());
+        }
+        // A program that asks `lstat` first does not read what is no longer a link.
+        if let Some(name) = name.as_ref().filter(|name| owed.links.any_leads_to(name)) {
+            return self.lose_for_input(name);
+        }
+        match path.as_ref().and_then(|path| Some((path, owed.paths.take(path)?))) {
+            Some((path, before)) if !version.is_some_and(|now| now.has_same_bytes(&before.version)) => {
+                return self.lose_for_input(path);
+            }
+            Some((_, Input { version, reached, .. })) if version.is_file() => {
+                owed.reads.push(OwedRead { descriptor, version, until: reached })
+            }
+            _ => {}
+        }
+        match (log, path.zip(version)) {
+            (Some(log), Some(_)) if self.job.watches_reads.get() => {
+                log.effects().note("an open that its job may watch")
+            }
+            (Some(log), Some((path, version))) => log.effects().note_input(&path, &name.unwrap_or_default(), version),
+            (Some(log), None) if !is_missing => log.effects().note("the opening of a device or a pipe"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Before each call, by which it might act on what it has read. Fails if the process has had to end.
+    pub fn check_owed_inputs(&mut self, request: &Request) -> anyhow::Result<()> {
+        match request {
+            Request::Packet(call) => self.review_inputs(Some((call.nr(), *call.args())), call.has_buffer_in_place()),
+            Request::Access(Access::Read(_), _) => self.review_inputs(None, false),
+            Request::Access(Access::Word(change), _) => self.review_inputs(None, change.bits != 0),
+            other => self.review_inputs(None, matches!(other, Request::Access(..))),
+        }
+    }
+
+    fn review_inputs(&mut self, call: Option<(u64, [u64; 6])>, may_store: bool) -> anyhow::Result<()> {
+        use libc::{
+            SYS_fallocate, SYS_ftruncate, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile, SYS_write, SYS_writev,
+        };
+        const WRITES: [i64; 10] = [
+            libc::SYS_fsetxattr,
+            libc::SYS_fremovexattr,
+            SYS_write,
+            SYS_writev,
+            SYS_pwrite64,
+            SYS_pwritev,
+            SYS_pwritev2,
+            SYS_sendfile,
+            SYS_ftruncate,
+            SYS_fallocate,
+        ];
+        if self.program.owed_inputs.is_empty() {
+            return Ok(());
+        }
+        let (task, owed) = (self.any_thread()?.task()?, &mut self.program.owed_inputs);
+        if let Some(start) = &self.recovery.start {
+            owed.distrust_positions(|descriptor| start.log.effects().has_jumped(descriptor));
+        }
+        // Its own stores cannot be told from another's.
+        owed.mapped.retain(|input| !(input.takes_stores && may_store));
+        if let Some(name) = owed.review_mapped(&task) {
+            return self.lose_for_input(&name);
+        }
+        if let Some(descriptor) = owed.review_reads(&task) {
+            return self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?);
+        }
+        match call {
+            Some((nr, [descriptor, ..])) if WRITES.contains(&(nr as i64)) => {
+                inputs::cached_version(&task, descriptor as i32).iter().for_each(|file| owed.waive(file))
+            }
+            Some((nr, args)) if jumps(nr, &args) => owed.distrust_positions(|descriptor| descriptor == args[0] as i32),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The same for a thread that is entering a call at home. If that fails, the call is not made.
+    pub fn check_owed_inputs_at_entry(&mut self, tid: Pid) -> anyhow::Result<()> {
+        if self.program.owed_inputs.is_empty() || !self.role.is_native() {
+            return Ok(());
+        }
+        let tracee = self.thread(tid)?.tracee.clone();
+        let call = tracee.registers()?;
+        self.waive_changed_names(tid, call.orig_rax, &call.args())?;
+        self.review_inputs(Some((call.orig_rax, call.args())), true)
+            .inspect_err(|_| _ = tracee.set_registers(call.outside_call()))
+    }
+
+    fn lose_for_input(&mut self, path: &Path) -> anyhow::Result<()> {
+        self.program.owed_inputs = OwedInputs::default();
+        self.lose(format!(
+            "it was rewound after the loss of its host; {}, which it had read, has changed since",
+            path.display()
+        ));
+        bail!("it has ended")
+    }
+}
