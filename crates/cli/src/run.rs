@@ -173,7 +173,7 @@ impl Run {
         }
     }
 
-    /// Where two rules meet, the stricter wins. Only the flag `--confine` opens a folder below one of `--read-only`, or one
+    /// Where two rules meet, the stricter wins. Only the flag `--confine` opens a folder below a read-only one, or one
     /// that the site lets all jobs read.
     fn confinement_to(&self, mut writable: Vec<PathBuf>, mut of_site: Vec<PathBuf>) -> Result<Confinement> {
         if writable.is_empty() {
@@ -185,22 +185,23 @@ impl Run {
         given.iter().try_for_each(|given| refuse_links(&expand(given), &writable))?;
         let (mut read_only, protected) = (resolve(&given)?, resolve(&self.read_only)?);
         if self.confine.is_empty() {
-            writable.retain(|it| !read_only.contains(it) && !protected.iter().any(|above| it.starts_with(above)));
+            writable.retain(|it| !read_only.iter().any(|above| it.starts_with(above)));
         } else {
             writable.retain(|it| !protected.contains(it));
             read_only.retain(|it| !writable.contains(it));
         }
         ensure!(!writable.is_empty(), "all of the job's folders are read-only; give it one to write in with --confine");
         let confinement = Confinement { read_only, writable, any_links: self.any_links };
-        for given in &self.read_only {
-            for (link, parent, target) in links_on(&expand(given))? {
+        let is_opened = |given: &PathBuf| given.canonicalize().is_ok_and(|it| confinement.is_writable(&it));
+        for given in given.iter().map(|it| expand(it)).filter(|it| !is_opened(it)) {
+            for (link, parent, target) in links_on(&given)? {
                 ensure!(
                     !confinement.is_writable(&parent),
-                    "the job could replace the link {link:?}, so --read-only cannot protect that path. Name {target:?} instead"
+                    "the job could replace the link {link:?}, so that path cannot be kept read-only. Name {target:?} instead"
                 );
             }
         }
-        confinement.refuse_aliases(&protected)?;
+        confinement.refuse_aliases()?;
         Ok(confinement)
     }
 

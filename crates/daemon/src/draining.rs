@@ -10,7 +10,10 @@ use crate::{Daemon, Settings, state};
 
 /// A shutdown waits this long for a sign that guests are leaving.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// And this long in all, which is just within the units' limit.
+/// Large guests may not fit at home, and wait there for a daemon to find them a host. So even without a sign they get as much
+/// longer as their memory takes on a link of 100 Mbit/s.
+const SLOW_BYTES_PER_SECOND: u64 = 12 << 20;
+/// A shutdown waits this long in all, which is just within the units' limit.
 const LONGEST_WAIT: Duration = Duration::from_secs(290);
 /// Whether root has drained this machine until further notice, as its disk says.
 pub fn is_drained_for_good() -> bool {
@@ -42,7 +45,9 @@ impl Daemon {
         self.placing.tell(|placer| placer.ledger.set_drain(Some(Pressure::Shutdown)));
         let began = self.now();
         sleep(RUNNERS_RETURN.saturating_sub(began)).await;
-        let deadline = || (self.runners.borrow().last_evacuating.max(began) + PATIENCE).min(began + LONGEST_WAIT);
+        let (_, bytes) = self.placing.guests_use();
+        let sign_due = began + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
+        let deadline = || (self.runners.borrow().last_evacuating.max(sign_due) + PATIENCE).min(began + LONGEST_WAIT);
         let placer = &self.placing.node;
         tracing::info!(guests = placer.borrow().ledger.guest_count(), "the node is shutting down");
         while placer.borrow().ledger.guest_jobs().next().is_some() && self.now() < deadline() {

@@ -63,22 +63,28 @@ fn owner(User { uid, account }: User) -> Entry {
 }
 
 /// Adds what the file lacks of a job that has ended, from what the daemon knows of its `losses`. The keeper may have died, had no
-/// room, or written to a file that has been replaced by a copy.
+/// room, or written to a file that has been replaced by a copy. Fails as long as anything is left out.
 pub fn close(state: &Path, user: User, row: JobRow, mut losses: Vec<Entry>) -> io::Result<()> {
     let job = row.job;
     let write = |file: File| match read(state, open(state, job)?) {
-        Some(saved) if saved.has_end => Ok(()),
         Some(saved) => {
-            let known = HashSet::<_>::from_iter(saved.losses.iter().map(|loss| (loss.pid, loss.time.to_bits())));
-            losses.retain(|it| !matches!(it, Entry::Loss(loss) if known.contains(&(loss.pid, loss.time.to_bits()))));
+            let known = HashSet::<_>::from_iter(saved.losses.iter().map(identity));
+            losses.retain(
+                |it| if let Entry::Loss(loss) = it { !known.contains(&identity(loss)) } else { !saved.has_end },
+            );
+            let needs_roll = losses.iter().any(|it| matches!(it, Entry::Unfinished(_)));
             let mut text = Vec::new();
             append(&mut text, losses)?;
-            // The end matters more, and has its room.
-            if roam_os::disk::reserve_after_end(&file, text.len() as u64 + ROOM_FOR_END_BYTES).is_err() {
-                text.clear();
-            }
-            append(&mut text, [Entry::Job(row)])?;
-            (&file).write_all(&text).inspect_err(|_| _ = file.set_len(saved.bytes))
+            let room = match text.len() as u64 {
+                0 => Ok(()),
+                bytes => {
+                    roam_os::disk::reserve_after_end(&file, bytes + ROOM_FOR_END_BYTES).inspect_err(|_| text.clear())
+                }
+            };
+            // The end has its room, and waits for no loss. But the roll of a job that has an end is not read again.
+            let is_end_due = !saved.has_end && (room.is_ok() || !needs_roll);
+            append(&mut text, is_end_due.then_some(Entry::Job(row)))?;
+            (&file).write_all(&text).inspect_err(|_| _ = file.set_len(saved.bytes)).and(room)
         }
         None => {
             let head = [owner(user), Entry::Job(JobRow { running: true, ..row.clone() })];
@@ -88,6 +94,11 @@ pub fn close(state: &Path, user: User, row: JobRow, mut losses: Vec<Entry>) -> i
     };
     let written = open_to_append(state, job, File::options().create(true)).and_then(write);
     written.inspect_err(|_| _ = fs::set_permissions(path(state, job), Permissions::from_mode(UNWRITTEN_END)))
+}
+
+/// The time is cut to seconds, since its last digit may change on the way through JSON.
+fn identity(loss: &Event) -> (Pid, u64) {
+    (loss.pid, loss.time as u64)
 }
 
 fn append(mut file: impl Write, entries: impl IntoIterator<Item = Entry>) -> io::Result<()> {
@@ -137,7 +148,7 @@ pub fn read(state: &Path, file: File) -> Option<SavedJob> {
         return None;
     };
     let (mut losses, mut unfinished) = (Vec::new(), Vec::new());
-    while row.running
+    while (row.running || row.lost > losses.len() as u64)
         && let Some(entry) = entries.next()
     {
         match entry {
@@ -151,6 +162,9 @@ pub fn read(state: &Path, file: File) -> Option<SavedJob> {
             Entry::Owner { .. } | Entry::Timeline(_) => {}
         }
     }
+    // A keeper whose disk was slow may have written what the daemon had already.
+    let mut seen = HashSet::new();
+    losses.retain(|loss| seen.insert(identity(loss)));
     row.lost = row.lost.max(losses.len() as u64);
     if row.running && has_keeper {
         row.state = JobState::Running;

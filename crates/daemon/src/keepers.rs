@@ -351,6 +351,9 @@ impl Daemon {
                 });
             }
             FromKeeper::Event(event) => self.history.borrow_mut().record(whose(job), event),
+            FromKeeper::PastLosses(losses) => {
+                losses.into_iter().for_each(|loss| self.history.borrow_mut().keep(whose(job), loss));
+            }
             FromKeeper::Answer { id, mut answer } => {
                 match &mut answer {
                     Answer::Job(row) => self.describe_job(job, JobRow::clone(row)),

@@ -8,6 +8,7 @@
 //! The exception is a file from before a power cut, which may have lost its end.
 //!
 //! What a full disk refuses is written later. If that is the file's head, the keeper gets an empty file and begins it itself.
+//! Losses that are still unwritten when the job ends are added behind the end by the daemon.
 
 use std::time::Duration;
 

@@ -313,6 +313,8 @@ pub enum FromKeeper {
     Roll(RollChange),
     /// Answered by [`ToKeeper::Surroundings`].
     AskSurroundings,
+    /// Losses that are no news, but may be missing from the job's file.
+    PastLosses(Vec<Event>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -30,6 +30,8 @@ const REST_FACTOR: u64 = 9;
 /// Hosts report only four times a second, which is too coarse to work out a job's speed from two listings. So a listing
 /// asks them, unless another has within this time.
 const FRESH: Duration = Duration::from_millis(50);
+/// Few enough for a message even with the longest commands.
+const LOSSES_PER_MESSAGE: usize = 16;
 
 pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
     // The daemon limits the listings that each user has under way.
@@ -42,6 +44,9 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
         match daemon.recv().await {
             Incoming::Connected => {
                 job.reports.roll.begin_anew();
+                for losses in job.reports.file.late_losses().chunks(LOSSES_PER_MESSAGE) {
+                    job.daemon.send(FromKeeper::PastLosses(losses.to_vec()));
+                }
                 job.balancer.tell(|policy, _| policy.reconnected());
             }
             Incoming::Message(ToKeeper::Advice(advice), _) => {

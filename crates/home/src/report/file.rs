@@ -1,6 +1,6 @@
 //! The keeper's part of [the job's file](roam_protocol::job_file). Other threads write it, so a slow disk delays no process.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -27,6 +27,9 @@ pub struct JobFile {
     /// The lock is fair, and so keeps the entries in order.
     writer: Arc<Mutex<Writer>>,
     loss_bytes: Locked<usize>,
+    /// The losses that the disk has not taken at the first try, in the order of time. Each stays even once it is written, since a
+    /// daemon may have read the file just before.
+    late_losses: Arc<Locked<BTreeMap<(u64, i32), Event>>>,
     seconds_at_last_row: Locked<f64>,
 }
 
@@ -39,6 +42,11 @@ struct Writer {
 }
 
 impl Writer {
+    fn add(&mut self, line: Option<Vec<u8>>) -> io::Result<()> {
+        self.unwritten.extend(line);
+        self.catch_up(ROOM_FOR_END_BYTES)
+    }
+
     /// Each entry is written only if so much room can be reserved behind it.
     fn catch_up(&mut self, room_bytes: u64) -> io::Result<()> {
         let append = |mut file: &File, text: &[u8]| {
@@ -68,7 +76,12 @@ impl JobFile {
         let own = std::process::id() as i32;
         let unwritten = VecDeque::from([encode(Entry::Keeper(Pid(own), Stat::of_process(own)?.start_ticks()))]);
         let writer = Arc::new(Mutex::new(Writer { file, head, unwritten }));
-        Ok(Self { writer, loss_bytes: Locked::new(0), seconds_at_last_row: Locked::new(0.0) })
+        Ok(Self {
+            writer,
+            loss_bytes: Locked::new(0),
+            late_losses: Arc::default(),
+            seconds_at_last_row: Locked::new(0.0),
+        })
     }
 
     /// Names the keeper in the file. That starts a thread, so it has to wait until the keeper has its user's credentials.
@@ -81,11 +94,18 @@ impl JobFile {
         if self.loss_bytes.get() > LOSS_LIMIT_BYTES {
             (loss.command, loss.directory) = (None, None);
         }
-        let line = encode(Entry::Loss(loss));
+        let line = encode(Entry::Loss(loss.clone()));
         self.loss_bytes.update(|bytes| bytes + line.len());
         if self.loss_bytes.get() <= 2 * LOSS_LIMIT_BYTES {
-            self.add(Some(line));
+            let (late, key) = (self.late_losses.clone(), (loss.time.to_bits(), loss.pid.0));
+            late.borrow_mut().insert(key, loss);
+            self.work(move |writer| writer.add(Some(line)).map(|()| late.borrow_mut().remove(&key)));
         }
+    }
+
+    /// Those that a new daemon may not have found in the file.
+    pub fn late_losses(&self) -> Vec<Event> {
+        self.late_losses.borrow().values().cloned().collect()
     }
 
     /// The last of these is all that is known of a job whose home loses its power.
@@ -100,20 +120,17 @@ impl JobFile {
     }
 
     fn add(&self, line: Option<Vec<u8>>) {
-        self.work(move |writer| {
-            writer.unwritten.extend(line);
-            writer.catch_up(ROOM_FOR_END_BYTES)
-        });
+        self.work(move |writer| writer.add(line));
     }
 
-    /// Returns the file's length, unless the disk has failed or is too slow.
+    /// Returns the file's length, unless the disk has refused any entry or is too slow. The daemon then adds what is missing.
     pub async fn finish(&self, row: JobRow, timeline: Timeline, must_sync: bool) -> Option<u64> {
         let written = self.work(move |writer| {
             let [end, timeline] = [Entry::Job(row), Entry::Timeline(timeline)].map(encode);
             let caught_up = writer.catch_up(end.len() as u64);
             // The end matters more than the entries before it, but is of no use without the head.
             if !writer.is_begun()? {
-                caught_up?;
+                return caught_up.map(|()| 0);
             }
             let file = &mut writer.file;
             file.write_all(&[end, timeline].concat())?;
@@ -123,7 +140,7 @@ impl JobFile {
             if must_sync {
                 file.sync_data()?;
             }
-            Ok(bytes)
+            caught_up.map(|()| bytes)
         });
         tokio::time::timeout(DISK_PATIENCE, written).await.ok()?.ok()?
     }

@@ -22,7 +22,7 @@ pub fn refuse(protected: &[PathBuf], writable: &[PathBuf], is_writable: impl Fn(
     let mounted = pairs.find(|(kept, alias)| !is_writable(kept) && is_writable(alias) && is_same([kept, alias]));
     let Some((kept, alias)) = mounted.or_else(|| hard_link(&protected, &writable, &is_writable)) else { return Ok(()) };
     Err(io::Error::other(format!(
-        "--read-only cannot protect {kept:?}, since the job could write to it as {alias:?}. \
+        "{kept:?} cannot be kept read-only, since the job could write to it as {alias:?}. \
          Give that folder with --read-only too, or use a copy there"
     )))
 }

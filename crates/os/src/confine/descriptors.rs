@@ -3,13 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, seek, tell};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
+use rustix::process::{Resource, getrlimit};
 
 use super::terminal::{self, Seat};
 use super::{links, relay, tty};
@@ -177,9 +178,14 @@ impl Inherited {
                 "it is still open for writing elsewhere. Give it a name, or pass it through a pipe",
             ));
         }
+        let original = reopen(self.descriptor, OFlags::RDONLY)?;
+        let bytes = original.metadata()?.len();
+        if bytes > getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX) {
+            return Err(io::Error::other("a copy would exceed `ulimit -f`. Give it a name, or pass it through a pipe"));
+        }
         let nameless = libc::O_TMPFILE | libc::O_EXCL;
         let mut copy = File::options().write(true).mode(0o600).custom_flags(nameless).open(std::env::temp_dir())?;
-        io::copy(&mut reopen(self.descriptor, OFlags::RDONLY)?, &mut copy)?;
+        io::copy(&mut original.take(bytes), &mut copy)?;
         reopen(copy, OFlags::RDONLY)
     }
 

@@ -27,17 +27,14 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, OFlags};
-use rustix::mount::{
-    self, FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
-    UnmountFlags,
-};
+use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
 use rustix::process::{getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
 pub use self::foreground::Turn;
 pub use self::pipe::{seal as seal_pipe, shared_inputs as shared_input_pipes};
 pub use self::relay::{Relays, ties};
-use crate::task::{path_of, reopen};
+use crate::task::reopen;
 
 /// Readable, where they exist. None of them should hold a socket, or anything of a user's.
 const SYSTEM: [&str; 11] =
@@ -71,9 +68,9 @@ impl Confinement {
         path.ancestors().take_while(|it| !is_among(&self.read_only, it)).any(|it| is_among(&self.writable, it))
     }
 
-    /// Fails if the job could reach what is in these read-only folders under another name.
-    pub fn refuse_aliases(&self, protected: &[PathBuf]) -> io::Result<()> {
-        aliases::refuse(protected, &self.writable, |path| self.is_writable(path))
+    /// Fails if the job could reach what is in its read-only folders under another name.
+    pub fn refuse_aliases(&self) -> io::Result<()> {
+        aliases::refuse(&self.read_only, &self.writable, |path| self.is_writable(path))
     }
 
     /// The mounts that give the job one of its folders, the lowest first.
@@ -123,9 +120,7 @@ pub fn confine(confinement: &Confinement, ties: OwnedFd) -> io::Result<()> {
     for path in SYSTEM.into_iter().chain(DEVICES).filter(|path| Path::new(path).exists()) {
         match fs::read_link(path) {
             Ok(target) => links.push((path, target)),
-            Err(_) if path == "/etc" && geteuid().is_root() => {
-                parts.push(Part::public_copy(path).map_err(step("copying what is public in /etc"))?);
-            }
+            Err(_) if Some(path) == copied_folder() => {}
             Err(_) => parts.push(Part::copy(path, false)?),
         }
     }
@@ -159,6 +154,11 @@ fn is_in_own_folder(path: &Path, folders: &[PathBuf]) -> bool {
     OWN_FOLDERS.iter().any(|own| path.starts_with(own)) && !folders.iter().any(|folder| path.starts_with(folder))
 }
 
+/// The system's folder of which the job gets only what is [`public`].
+fn copied_folder() -> Option<&'static str> {
+    geteuid().is_root().then_some("/etc")
+}
+
 fn enter_namespaces() -> io::Result<()> {
     let (uid, gid) = (geteuid().as_raw(), getegid().as_raw());
     // SAFETY: the table of descriptors is not among what is unshared.
@@ -184,6 +184,11 @@ fn build_root(parts: &[Part], links: &[(&str, PathBuf)], folders: &[PathBuf]) ->
     let ways_down: BTreeSet<_> = above.filter(is_top).filter(|path| is_in_own_folder(path, folders)).collect();
     ways_down.iter().try_for_each(|path| make(path, "tmpfs", c"mode=755"))?;
     links.iter().try_for_each(|(path, target)| symlink(target, staged(path)))?;
+    if let Some(folder) = copied_folder() {
+        make(folder.as_ref(), "tmpfs", c"mode=755")?;
+        public::copy_folder(folder.as_ref(), &staged(folder)).map_err(step("copying what is public in /etc"))?;
+        set_attributes(&File::open(staged(folder))?.into(), libc::MOUNT_ATTR_RDONLY, 0)?;
+    }
     parts.iter().try_for_each(Part::attach)?;
     for path in ways_down.into_iter().chain([Path::new("/")]) {
         set_attributes(&File::open(staged(path))?.into(), libc::MOUNT_ATTR_RDONLY, 0)?;
@@ -205,23 +210,17 @@ impl Part {
         Ok(Self { path: path.into(), tree, is_folder })
     }
 
-    fn public_copy(folder: &str) -> io::Result<Self> {
-        let kind = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        mount::fsconfig_set_string(&kind, "mode", "755")?;
-        mount::fsconfig_create(&kind)?;
-        let tree = mount::fsmount(&kind, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOSUID)?;
-        public::copy_folder(folder.as_ref(), path_of(&tree).as_ref())?;
-        set_attributes(&tree, libc::MOUNT_ATTR_RDONLY, 0)?;
-        Ok(Self { path: folder.into(), tree, is_folder: true })
-    }
-
     fn attach(&self) -> io::Result<()> {
         let place = staged(&self.path);
         if !place.exists() {
             fs::create_dir_all(if self.is_folder { &place } else { place.parent().unwrap_or(&place) })?;
             (!self.is_folder).then(|| File::create(&place)).transpose()?;
         }
-        Ok(mount::move_mount(&self.tree, "", CWD, &place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+        self.cover(&place)
+    }
+
+    fn cover(&self, place: &Path) -> io::Result<()> {
+        Ok(mount::move_mount(&self.tree, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
     }
 }
 

@@ -2,12 +2,14 @@
 //! not cover one that is made or replaced later. So the job gets a copy of what everybody may read there.
 
 use std::fs::{self, DirBuilder, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
 
+use super::Part;
 use crate::task::path_of;
 
 /// Fills the folder `to`. What others cannot read keeps only its name.
@@ -37,10 +39,14 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
     if !is_public(&status) {
         return Ok(());
     }
+    let limit_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
     if status.is_dir() {
         copy_folder(source.as_ref(), to)?;
+    } else if status.len() > limit_bytes {
+        // Writing the copy would raise SIGXFSZ.
+        return Part::copy(source, false)?.cover(to);
     } else {
-        io::copy(&mut File::open(source)?, &mut made)?;
+        io::copy(&mut File::open(source)?.take(limit_bytes), &mut made)?;
     }
     made.set_modified(status.modified()?)?;
     made.set_permissions(status.permissions())
