@@ -3,13 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::runner::Runner;
 
 /// A reload or a restart is over before this.
 const GRACE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(50);
+/// Keeps guests from going to and fro while the free memory is close to the reserve.
+const LEAST_STAY: Duration = Duration::from_secs(10);
 
 /// Guests go to the disk when the owner's reserve is broken into, and come back when there is room for them beside it.
 pub async fn watch_owners_memory(runner: Rc<Runner>) {
@@ -18,12 +20,15 @@ pub async fn watch_owners_memory(runner: Rc<Runner>) {
         sleep(GRACE).await;
         let whole = runner.cgroup.root();
         let (limit_bytes, last_terms) = (whole.memory_limit().ok().flatten(), *runner.terms.borrow());
-        let mut yielded_bytes = None;
+        let used_bytes = || runner.cgroup.memory_used().unwrap_or(0);
+        // When the guests were sent to the disk, and what they used then.
+        let mut yielded: Option<(Instant, u64)> = None;
         while runner.daemon.is_away() {
-            let is_short = whole.memory_available(limit_bytes) < last_terms.reserve_bytes + yielded_bytes.unwrap_or(0);
-            if is_short != yielded_bytes.is_some() {
-                yielded_bytes =
-                    is_short.then(|| runner.cgroup.memory_used().unwrap_or(0) + last_terms.reserve_bytes / 2);
+            let yielded_bytes = yielded.map_or(0, |(_, bytes)| bytes.saturating_sub(used_bytes()));
+            let is_short = yielded.is_some_and(|(since, _)| since.elapsed() < LEAST_STAY)
+                || whole.memory_available(limit_bytes) < last_terms.reserve_bytes + yielded_bytes;
+            if is_short != yielded.is_some() {
+                yielded = is_short.then(|| (Instant::now(), used_bytes()));
                 runner.terms.send_modify(|terms| {
                     (terms.must_page_out, terms.is_urgent) = (is_short || last_terms.must_page_out, is_short);
                 });
