@@ -8,6 +8,7 @@ import os
 import sys
 import tempfile
 import unittest
+import unittest.mock
 
 # Talks to the hypervisor, whatever the network namespace, and waits for ever if there is no answer.
 LEAVES_THE_LAB = "ThreadedVSOCKSocketStreamTest"
@@ -15,6 +16,8 @@ LEAVES_THE_LAB = "ThreadedVSOCKSocketStreamTest"
 LONG = "Barrier.test_thousand"
 # Their client adds a clean-up that closes its socket, which the server would run before it has waited for the client.
 CLOSE_TOO_SOON = "NetworkConnectionAttributesTest"
+# Its child sleeps for 0.1 s, and has ended too soon if its parent stands still for that long.
+ENDS_TOO_SOON = "test_active_children"
 
 
 def flatten(suite):
@@ -54,4 +57,7 @@ if __name__ == "__main__":
     for case in cases:
         if type(case).__name__ == CLOSE_TOO_SOON:
             case.tearDown = lambda case=case, tear_down=case.tearDown: (tear_down(), case.done.wait())
+        if case.id().endswith(ENDS_TOO_SOON):
+            longer = unittest.mock.patch("test._test_multiprocessing.DELTA", 3)
+            setattr(case, ENDS_TOO_SOON, longer(getattr(case, ENDS_TOO_SOON)))
     unittest.TextTestRunner(resultclass=Listing, verbosity=2).run(unittest.TestSuite(cases))

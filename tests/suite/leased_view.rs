@@ -76,7 +76,8 @@ fn answers_are_the_native_ones_on_every_host_and_after_every_change() {
 const COUNTERS: &str = "import os, sys
 for child in range(4):
     if os.fork() == 0:
-        os.mkfifo(f'go{os.getpid()}'); os.write(1, b'ready %d\\n' % os.getpid()); open(f'go{os.getpid()}').read()
+        os.mkfifo(f'go{os.getpid()}'); pipe = os.open(f'go{os.getpid()}', os.O_RDWR)
+        os.write(1, b'ready %d\\n' % os.getpid()); os.read(pipe, 1)
         os.write(1, b'%d\\n' % sum(os.path.exists(f'many/{n}') for n in range(3000))); sys.stdin.read(); os._exit(0)
 for child in range(4): os.wait()";
 
@@ -90,7 +91,7 @@ fn later_hosts_get_the_view_from_earlier_ones_or_else_from_home() {
     (1..).zip(pids).for_each(|(host, pid)| drop(home.move_to(pid, &format!("n{host}"))));
     let count_on = |host: usize, expected| {
         let before = [home.bytes_sent(), home.bytes_received()];
-        home.shell(&format!(": >go{}", pids[host - 1])).ok();
+        home.shell(&format!("echo >go{}", pids[host - 1])).ok();
         assert_eq!(job.next_line(), expected);
         [home.bytes_sent() - before[0], home.bytes_received() - before[1]]
     };

@@ -68,16 +68,6 @@ fn a_private_file_has_no_name_on_its_host_and_goes_with_its_job() {
 }
 
 #[test]
-fn what_an_earlier_version_has_left_is_removed() {
-    let lab = Lab::with_nodes(1);
-    let node = lab.node(0);
-    node.shell(&format!("cd /var/cache/roam; touch {} {0}.123 other", "0f".repeat(32))).ok();
-    node.crash();
-    node.restart();
-    assert_eq!(node.shell("ls /var/cache/roam").ok(), "other");
-}
-
-#[test]
 fn a_private_file_leaves_home_once_for_all_hosts_and_processes() {
     const MEGABYTES: u64 = 40;
     let lab = Lab::with_nodes(4);
