@@ -6,8 +6,8 @@
 
 **Cause.** The flag was taken for advice. For a writable private mapping, Linux populates by copying each page.
 
-**Fix.** The call table sends such a call home. To populate on the host would leave a moment between the deputy's `mmap` and the copying, in which a move could come.
+**Fix.** The body copies the pages. The first fix sent such a call home, for fear of a move between the deputy's `mmap` and the copying. That [killed large guests](populated-map-kills.md).
 
-**Cost.** A trip home, and the pages travel as the process's own.
+**Cost.** The call is never deferred, and the pages travel as the process's own.
 
 **Test.** `tests/cases/populated-map-changes`.

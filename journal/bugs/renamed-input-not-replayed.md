@@ -8,5 +8,5 @@ Under `--recover` a process read from an input of 80 MB. Other output left the d
 ## Cause
 On such a disk `KeptFiles` keeps a file of over 64 MB by its name alone, and no new image is taken.
 
-## State
-Open. `tests/cases/renamed-input-not-replayed` shows it, and is expected to fail.
+## Fix
+That of [closed-input-not-replayed](closed-input-not-replayed.md), which the tested build lacked: such a file stays open until it is deleted. `tests/cases/renamed-input-not-replayed` tests it.

@@ -17,10 +17,6 @@ const MMAP: Rule<Entry> = cases! {
         has!(3: MAP_POPULATE) => runner(Duty::Populate),
         else BODY,
     },
-    is!(3 & (MAP_TYPE | MAP_POPULATE) => MAP_PRIVATE | MAP_POPULATE) => cases! {
-        has!(2: PROT_WRITE) => home("copies a file as it is at that moment"),
-        else runner(Duty::MapFile),
-    },
     is!(3 & MAP_TYPE => MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE) => runner(Duty::MapFile),
     else UNKNOWN_REQUEST,
 };

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
+use roam_image::memory::overlaps;
 use roam_os::maps::{self, Region};
 use roam_protocol::Pid;
 use roam_protocol::image::FileId;
-use roam_protocol::link::Order;
+use roam_protocol::link::{Order, Outcome};
 use roam_protocol::ranges::{self, Ranges};
 use tokio::time::{Instant, timeout_at};
 
@@ -56,6 +57,16 @@ impl Process {
             watching.with_context(|| format!("watching {} for a truncation", source.file().name().display()))?;
         }
         self.job.files.check_overlay(source.file(), &thread.tracee, part.clone(), offset).await
+    }
+
+    pub fn on_may_execute(&mut self, tid: Pid, sequence: u64, range: &Range<u64>) {
+        let forbids = |region: &Region| overlaps(&region.range, range) && !region.has_flag("me");
+        if maps::detailed(tid.0).is_ok_and(|regions| !regions.iter().any(forbids)) {
+            self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
+        } else {
+            let reason = "it called mprotect for a file that may not be executed".to_owned();
+            self.recall = Some(Recall { reason, native_call: Some(tid) });
+        }
     }
 
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.

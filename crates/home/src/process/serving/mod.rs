@@ -109,6 +109,7 @@ impl Process {
                 self.recall = Some(Recall { reason, native_call: is_call.then_some(tid) })
             }
             Request::CannotShare(reason) => self.stop_sharing(reason),
+            Request::MayExecute(range) => self.on_may_execute(tid, call.sequence, &range),
             Request::Packet(packet) if is_free && slot.has_room_for(&packet) => {
                 if self.may_close(tid, packet.nr(), packet.args()).await {
                     self.post(tid, call.sequence, packet)?

@@ -28,12 +28,20 @@ pub const FIXED: u64 = libc::MAP_FIXED as u64;
 /// The flags that say where a mapping goes.
 const PLACING: u64 = (libc::MAP_FIXED_NOREPLACE | libc::MAP_32BIT) as u64;
 const KEPT: u64 = (libc::MAP_SHARED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE) as u64;
+const FILLING: u64 = (libc::MAP_POPULATE | libc::MAP_NONBLOCK) as u64;
+
+/// Whether an `mmap` of a file copies its pages as they are at that moment, so that `MAP_POPULATE` is more than advice.
+fn takes_copy(&[_, _, protection, flags, ..]: &[u64; 6]) -> bool {
+    protection as i32 & libc::PROT_WRITE != 0
+        && flags & (libc::MAP_TYPE as u64 | FILLING) == (libc::MAP_PRIVATE | libc::MAP_POPULATE) as u64
+}
 
 pub struct FileMapping {
     /// With the address chosen, and `MAP_FIXED`.
     args: [u64; 6],
     /// The address is held by an empty mapping meanwhile.
     is_reserved: bool,
+    takes_copy: bool,
 }
 
 impl FileMapping {
@@ -52,7 +60,8 @@ impl Body {
     pub async fn on_map(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<()> {
         // A call that went home while it counted as stalled would be sent again.
         self.thread(tid)?.state = State::Notified(notice.id);
-        match self.defer_map(tid, notice).await? {
+        let deferred = if takes_copy(&notice.args) { Lookup::Unknown } else { self.defer_map(tid, notice).await? };
+        match deferred {
             Lookup::Known(result) => self.answer_here(tid, result).await,
             Lookup::Stalled => Ok(()),
             Lookup::Unknown => self.map_by(tid, MMAP, notice.args, |args| Packet::plain(MMAP, args)).await,
@@ -78,8 +87,9 @@ impl Body {
             args[0] =
                 Script::one(&self.tracee(tid)?, libc::SYS_mmap, &[address, len, 0, flags, u64::MAX, 0]).await? as u64;
         }
+        let takes_copy = takes_copy(&args);
         args[3] = flags & KEPT | FIXED;
-        let mapping = FileMapping { args, is_reserved: is_reserved && !is_error(args[0] as i64) };
+        let mapping = FileMapping { args, is_reserved: is_reserved && !is_error(args[0] as i64), takes_copy };
         if is_error(args[0] as i64) || self.is_roams(args[0], len) {
             self.cancel_map(tid, &mapping).await?;
             return self.refuse_here(tid, nr, "found no place for its mapping");
@@ -97,7 +107,7 @@ impl Body {
         may_ask: bool,
     ) -> anyhow::Result<Option<i64>> {
         self.park(tid).await?;
-        let (tracee, session) = (self.tracee(tid)?, self.session.clone());
+        let session = self.session.clone();
         let mapped = match outcome {
             Outcome::Mapped(file) => self.await_home(session.open_file(file)).await?,
             Outcome::Shared(rights) => {
@@ -117,8 +127,13 @@ impl Body {
         if let Ok(opened) = &mapped {
             let mut args = mapping.args;
             args[4] = opened.descriptor() as u64;
-            let result = Script::one(&tracee, libc::SYS_mmap, &args).await?;
-            if !is_error(result) {
+            if mapping.takes_copy {
+                args[3] |= libc::MAP_POPULATE as u64;
+            }
+            let (result, is_cut_short) = self.map_in_steps(tid, args).await?;
+            if is_cut_short {
+                return self.map_at_home(tid, &mapping, may_ask, "could not copy all of a file on its host").await;
+            } else if !is_error(result) {
                 return Ok(Some(result));
             }
         }
@@ -210,15 +225,33 @@ impl Body {
             && outputs(thread, nr, args).iter().any(is_left_out)
     }
 
-    pub async fn on_protect(&mut self, tid: Pid, [address, len, protection, ..]: [u64; 6]) -> anyhow::Result<()> {
+    pub async fn on_protect(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        let (range, len, protection) = (pages(args[0], args[1]), args[1], args[2] as i32);
         let is_new_code = |region: Region| region.inode != 0 && region.protection & libc::PROT_EXEC == 0;
-        if protection as i32 & libc::PROT_EXEC != 0 && self.regions.overlapping(pages(address, len)).any(is_new_code) {
-            self.refuse(tid, libc::SYS_mprotect as u64, "makes a mapped file executable")
+        if protection & libc::PROT_EXEC != 0 && self.regions.overlapping(range.clone()).any(is_new_code) {
+            self.ask(tid, Request::MayExecute(range), Then::Protect(args))
         } else if self.allocations.is_doubtful(len) {
             self.allocate(tid).await
         } else {
             self.allow(tid)
         }
+    }
+
+    /// Home has no objection. Returns `None` if the call is to be made again, which it can be at home if `may_ask`.
+    pub async fn finish_protect(&mut self, tid: Pid, args: [u64; 6], may_ask: bool) -> anyhow::Result<Option<i64>> {
+        self.park(tid).await?;
+        let range = pages(args[0], args[1]);
+        let needs_home = self.touches_shared(range.clone())
+            || self.touches_covered(range)
+            || self.is_roams(args[0], args[1])
+            || self.takes_awaited_buffer(Duty::Protect, &args)
+            || args[2] as i32 & libc::PROT_WRITE != 0 && self.allocations.is_doubtful(args[1]);
+        if !needs_home && Script::one(&self.tracee(tid)?, libc::SYS_mprotect, &args[..3]).await? == 0 {
+            return Ok(Some(0));
+        } else if may_ask {
+            self.refuse(tid, libc::SYS_mprotect as u64, "makes a mapped file executable")?;
+        }
+        Ok(None)
     }
 
     pub async fn on_unmap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {

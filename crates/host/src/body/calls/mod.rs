@@ -88,6 +88,7 @@ impl Outstanding {
             Then::Map(_)
             | Then::MapOver(_)
             | Then::Unmap(_)
+            | Then::Protect(_)
             | Then::Attach(_)
             | Then::Detach(_)
             | Then::Access(_)
@@ -116,6 +117,8 @@ pub(super) enum Then {
     Unmap(Range<u64>),
     /// The deputy unmaps what an `mmap` with these arguments is to replace.
     MapOver([u64; 6]),
+    /// Home is asked whether the body may make an `mprotect` with these arguments.
+    Protect([u64; 6]),
     /// The call asks for the size of the segment that the thread wants to attach.
     Attach(Receipt),
     Detach(u64),
@@ -455,6 +458,9 @@ impl Body {
             (Then::Unmap(range), Outcome::Done { result: 0, .. }) => Some(self.finish_unmap(tid, range).await?),
             (Then::MapOver(args), Outcome::Done { result: 0, .. }) => {
                 self.finish_map_over(tid, args, signals.is_empty()).await?
+            }
+            (Then::Protect(args), Outcome::Done { result: 0, .. }) => {
+                self.finish_protect(tid, args, signals.is_empty()).await?
             }
             (Then::Attach(receipt), Outcome::Done { result, outputs }) if signals.is_empty() => {
                 return self.attach(tid, &receipt, result, &outputs).await;

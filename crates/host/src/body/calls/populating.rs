@@ -82,17 +82,21 @@ impl Body {
     }
 
     /// Has a parked thread make an `mmap` of private memory.
-    pub async fn map_private(&mut self, tid: Pid, mut args: [u64; 6]) -> anyhow::Result<i64> {
+    pub async fn map_private(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<i64> {
+        // Natively too, the call succeeds however little it could fill. The rest is filled as it is touched.
+        Ok(self.map_in_steps(tid, args).await?.0)
+    }
+
+    /// Has a parked thread make an `mmap`. Returns its result, and whether the filling was cut short.
+    pub async fn map_in_steps(&mut self, tid: Pid, mut args: [u64; 6]) -> anyhow::Result<(i64, bool)> {
         let is_filled_in_steps = fills_much(&args);
         if is_filled_in_steps {
             args[3] &= !(MAP_POPULATE as u64);
         }
         let result = Script::one(&self.tracee(tid)?, SYS_mmap, &args).await?;
-        if is_filled_in_steps && !is_error(result) {
-            // Natively too, the call succeeds however little it could fill. The rest is filled as it is touched.
-            self.populate(tid, result as u64, args[1]).await?;
-        }
-        Ok(result)
+        let is_cut_short =
+            is_filled_in_steps && !is_error(result) && self.populate(tid, result as u64, args[1]).await?.is_none();
+        Ok((result, is_cut_short))
     }
 
     /// What a call such as `read` may fill, which home must have room for if it is made there.
