@@ -196,7 +196,7 @@ impl Listener {
             let longest_inbox = self.guests().map(|(_, record)| record.inbox.borrow().len()).max().unwrap_or(0);
             if longest_inbox.max(self.host.cache.backlog() + self.fetches.borrow().len()) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");
-            } else if used.elapsed() > IDLE {
+            } else if used.elapsed() > IDLE || self.host.holder.is_draining() && !self.host.is_in_use() {
                 return anyhow!("the link to {node} was idle");
             }
         }
