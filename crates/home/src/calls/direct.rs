@@ -365,6 +365,8 @@ impl Loan {
             _ if table::changes_mappings(packet.nr()) => true,
             _ if exposure(packet.nr(), packet.args()) == Some(Exposure::ToCache) => true,
             _ if spare::shows_own(packet) || spare::shows_any(packet) => true,
+            // Only the task can read a time that lies in shared memory.
+            _ if Slot::times_in_place(packet).next().is_some() => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ if affected == Affected::None => false,
             _ if self

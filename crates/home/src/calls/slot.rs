@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use roam_abi::cpu::{PAGE, Registers};
+use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_image::script::Script;
 use roam_image::window::Window;
@@ -199,11 +200,19 @@ impl Slot {
         self.mailbox.buffer_for(packet.size()).is_some()
     }
 
+    /// Where `post` may have to read a timeout, or the room for the time left, from shared memory.
+    pub fn times_in_place(packet: &Packet) -> impl Iterator<Item = u64> {
+        let (nr, args) = (packet.nr(), packet.args());
+        let timeout =
+            waits::timeout_at_home(nr, args).filter(|it| it.form != Form::Millis && packet.has_buffer_in_place());
+        timeout.into_iter().flat_map(move |it| [args[it.arg]].into_iter().chain(waits::time_left(nr, args)))
+    }
+
     /// Gives the thread a call. Returns its arguments, or `None` if it is malformed or the memory is not there.
     pub fn post(&mut self, sequence: u64, mut packet: Packet, thread: Option<&Tracee>) -> Option<[u64; 6]> {
         let (args, entry) = match self.mailbox.buffer_for(packet.size()) {
-            Some(buffer) => lay_out(&packet, buffer, &self.mailbox),
-            None => lay_out(&packet, self.buffers(), &Window { thread: thread?, regions: None }),
+            Some(buffer) => lay_out(&packet, buffer, &self.mailbox, thread),
+            None => lay_out(&packet, self.buffers(), &Window { thread: thread?, regions: None }, thread),
         }?;
         // The call may block for good, as on a pipe, and one copy is all that it would have natively.
         if packet.input_bytes() > USUAL_BUFFER_BYTES {
@@ -325,13 +334,22 @@ impl Slot {
     }
 }
 
-fn lay_out(packet: &Packet, address: u64, memory: &impl Memory) -> Option<([u64; 6], Option<Box<Entry>>)> {
+fn lay_out(
+    packet: &Packet,
+    address: u64,
+    memory: &impl Memory,
+    thread: Option<&Tracee>,
+) -> Option<([u64; 6], Option<Box<Entry>>)> {
     let args = packet.lay_out(address, memory)?;
-    // A bad pointer of the program's is handed on as one that is outside the packet.
+    // A pointer outside the packet is into shared memory, or a bad one.
     let read = |at: u64| {
         let mut bytes = [0; size_of::<libc::timespec>()];
-        let is_inside = at.checked_sub(address)?.saturating_add(bytes.len() as u64) <= packet.size();
-        (is_inside && memory.read(at, &mut bytes) == bytes.len()).then_some(bytes)
+        let is_inside =
+            at.checked_sub(address).is_some_and(|into| into.saturating_add(bytes.len() as u64) <= packet.size());
+        if !is_inside {
+            return thread?.peek(at, bytes.len()).ok()?.try_into().ok();
+        }
+        (memory.read(at, &mut bytes) == bytes.len()).then_some(bytes)
     };
     Some((args, Entry::of_posted(packet.nr(), &args, read).map(Box::new)))
 }

@@ -98,7 +98,9 @@ impl Entry {
         args: &[u64; 6],
         read: impl Fn(u64) -> Option<[u8; TIMESPEC_LEN]> + Copy,
     ) -> Option<Self> {
-        let deadline_ns = Some(span_ns(nr, args, read)?.saturating_add(monotonic_ns()));
+        waits::timeout_at_home(nr, args)?;
+        // Even a timeout that cannot be read has to displace that of the call before.
+        let deadline_ns = span_ns(nr, args, read).map(|span_ns| span_ns.saturating_add(monotonic_ns()));
         let time_left = waits::time_left(nr, args).and_then(read);
         Some(Self { deadline_ns, time_left, call: Some((nr, *args)), ..Self::default() })
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use roam_abi::opens::Open;
 use roam_os::locked::Locked;
 use roam_os::procfs::{self, Mount};
 use roam_os::tracee::Tracee;
@@ -105,6 +106,12 @@ pub fn visible_wait(thread: &Tracee) -> Option<&'static str> {
         return Some(LINGERS);
     }
     WAITS.iter().find(|(names, _)| names.iter().any(|name| place.starts_with(name))).map(|(_, what)| *what)
+}
+
+/// Whether the thread sleeps in an open that is for reading alone.
+pub fn opens_to_read(thread: &Tracee) -> bool {
+    blocked_call_with_arguments(thread)
+        .is_some_and(|(nr, args)| Open::of(nr).is_some_and(|open| open.only_reads(&args)))
 }
 
 fn waits_in(thread: &Tracee, names: &[&str]) -> bool {

@@ -35,6 +35,7 @@ const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
 /// Flags of a write that mean nothing to a pipe, a socket or a terminal.
 const FILE_FLAGS: i32 = libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC | libc::RWF_APPEND | libc::RWF_NOAPPEND;
+const VECTOR_LEN: u64 = size_of::<libc::iovec>() as u64;
 const MESSAGE_LEN: u64 = size_of::<mmsghdr>() as u64;
 
 /// An address and a length.
@@ -119,10 +120,14 @@ impl<'a> Transfer<'a> {
     }
 
     /// Makes the `rest` of a `writev` one call again, since a pipe keeps the bytes of two calls apart. That changes a vector, which
-    /// no other thread may be using.
+    /// no other thread or process may be using.
     pub fn with_later_buffers(self, rest: Self, done: u64, borrowed: &mut Borrowed) -> Option<Self> {
         let [descriptor, vectors, count, ..] = self.args;
-        let is_alone = || ZONE.contains(&vectors) || self.thread.status().is_ok_and(|it| it.number("Threads", 10) == 1);
+        let is_private =
+            |page| self.thread.regions().ok().and_then(|all| all.at(page * PAGE)).is_some_and(|it| !it.shared);
+        let pages = || vectors / PAGE..vectors.saturating_add(count.min(MOST_VECTORS) * VECTOR_LEN).div_ceil(PAGE);
+        let has_one_thread = || self.thread.status().is_ok_and(|it| it.number("Threads", 10) == 1);
+        let is_alone = || ZONE.contains(&vectors) || has_one_thread() && pages().all(is_private);
         let is_uncut = || self.rest(MOST_BYTES - 1).is_none();
         (matches!(self.nr, SYS_writev | SYS_pwritev2) && rest.nr == SYS_write && is_uncut() && is_alone())
             .then_some(())?;
@@ -130,13 +135,16 @@ impl<'a> Transfer<'a> {
         Some(Self { nr: SYS_writev, args: [descriptor, vectors, count, 0, 0, 0], ..self })
     }
 
-    /// Makes its vectors, of which this is the address and the count, begin at byte `done`.
+    /// Makes its vectors, of which this is the address and the count, begin at byte `done`. Fails if the one to be changed
+    /// lies in the bytes that are left to transfer.
     pub fn skip_vectors(self, [vectors, count]: [u64; 2], done: u64, borrowed: &mut Borrowed) -> Option<[u64; 2]> {
         let mut into = done;
         let mut buffers = (0..).zip(self.buffers()?);
         let (index, (start, len)) =
             buffers.find(|(_, (_, len))| into.checked_sub(*len).map(|left| into = left).is_none())?;
-        let vector = vectors + index * size_of::<libc::iovec>() as u64;
+        let vector = vectors + index * VECTOR_LEN;
+        let is_apart = |(start, len): Buffer| vector + VECTOR_LEN <= start || start.saturating_add(len) <= vector;
+        self.pieces_after(done).into_iter().all(is_apart).then_some(())?;
         borrowed.replace(self.thread, vector, &bytes_of(&[start + into, len - into]))?;
         Some([vector, count - index])
     }

@@ -239,7 +239,9 @@ impl Process {
                 let mut facts = self.record.facts.borrow_mut();
                 (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
             }
-            (Cause::Image, _) => {}
+            (Cause::Image, outcome) => {
+                self.record.facts.borrow_mut().no_image = outcome.err().filter(|it| it.starts_with(queues::WAITING))
+            }
             (Cause::Recall(Recall { reason, .. }), Err(refusal)) if is_hopeless => {
                 self.recall = None;
                 self.lose(format!("it had to come home, since {reason}, and could not: {refusal}"));
@@ -262,6 +264,7 @@ impl Process {
     fn note_moved(&mut self, row: &MoveRow, reason: &str) {
         self.past_moves.urgency.moved();
         let mut facts = self.record.facts.borrow_mut();
+        facts.no_image = None;
         (facts.moves, facts.why) = (facts.moves + 1, Some(reason.to_owned()));
         drop(facts);
         self.job.reports.count(|totals| totals.moves += 1);

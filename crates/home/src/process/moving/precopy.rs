@@ -75,7 +75,7 @@ impl Process {
         if self.transit().halt_by.take_if(|by| !is_lent || *by <= Instant::now()).is_none() {
             return Ok(None);
         }
-        self.transit.iter().try_for_each(|transit| self.check_waits_for(&transit.cause))?;
+        self.check_waits()?;
         self.transit().note_freeze();
         self.halt_for_move().await?;
         self.check_round()?;
@@ -90,8 +90,15 @@ impl Process {
         if let Some(reason) = reason_to_stay.filter(|_| self.record.next().is_some()) {
             bail!(reason);
         }
-        ensure!(self.record.is_away() || self.transit().precopy.is_some(), "its memory is no longer being watched");
+        if !self.record.is_away() && self.transit().precopy.is_none() {
+            self.check_waits()?;
+            bail!("its memory is no longer being watched");
+        }
         Ok(())
+    }
+
+    fn check_waits(&self) -> anyhow::Result<()> {
+        self.transit.iter().try_for_each(|transit| self.check_waits_for(&transit.cause))
     }
 
     /// Takes the write protection off its pages, which fails the move.

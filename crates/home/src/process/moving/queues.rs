@@ -2,6 +2,7 @@
 
 use roam_abi::queues;
 use roam_os::task::Task;
+use roam_sched::job::Reason;
 use tokio::time::Instant;
 
 use super::transit::Cause;
@@ -23,13 +24,15 @@ impl Process {
             Cause::Image => true,
             Cause::Recall(_) => false,
         };
-        if is_optional || !self.record.is_away() { self.check_waits() } else { Ok(()) }
-    }
-
-    pub(super) fn check_waits(&self) -> anyhow::Result<()> {
+        if !is_optional && self.record.is_away() {
+            return Ok(());
+        }
+        // One that lacks memory might stand still for good, and a writer that blocks in its open waits for a reader's return.
+        let lacks_memory = cause.reason() == Reason::Memory.to_string();
         let running = self.threads.values().filter(|thread| !thread.is_held() && !thread.is_parked());
-        let mut in_calls = running.filter(|thread| thread.slot.as_ref().is_none_or(|slot| slot.posted.is_some()));
+        let in_calls = running.filter(|thread| thread.slot.as_ref().is_none_or(|slot| slot.posted.is_some()));
         in_calls
+            .filter(|thread| !(lacks_memory && servers::opens_to_read(&thread.tracee)))
             .find_map(|thread| servers::visible_wait(&thread.tracee))
             .map_or(Ok(()), |what| anyhow::bail!("{WAITING} {what}"))
     }

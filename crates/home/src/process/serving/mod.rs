@@ -19,7 +19,7 @@ mod sibling_signals;
 pub mod signals;
 
 use crate::calls::duplicate::Affected;
-use crate::calls::slot::PostedCall;
+use crate::calls::slot::{PostedCall, Slot};
 use crate::calls::tally::Tally;
 use anyhow::Context;
 use roam_abi::cpu::Registers;
@@ -89,6 +89,11 @@ impl Process {
         if let Err(obstacle) = copies_view {
             self.recall = Some(Recall { reason: obstacle.to_string(), native_call: Some(tid) });
             return Ok(());
+        }
+        if let Request::Packet(packet) = &call.request {
+            for address in Slot::times_in_place(packet) {
+                self.thread(tid)?.tracee.fault_in(address, size_of::<libc::timespec>() as u64).await;
+            }
         }
         self.ask_for_room(tid, &call.request)?;
         let fills_bytes = large_reads::bytes_to_fill(&self.thread(tid)?.tracee, &call.request);
