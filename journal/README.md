@@ -3,7 +3,7 @@
 One file for each design decision: the problem and how it showed, each option with its numbers, what failed, and the choice.
 An entry tells of its own time. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) describe roam as it is.
 
-Bugs and their causes have [an index of their own](bugs/README.md), and [a ledger](known-wrong-answers.md) says which wrong answers are still open.
+Bugs and their causes have [an index of their own](bugs/README.md), and [a ledger](bug-ledger.md) says which are still open.
 
 ## Splitting a process
 - [Catching a body's calls](interception.md)
@@ -113,3 +113,6 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [Tests that others wrote, and random ones](outside-suites.md)
 - [Bugs found by fault points and by the simulation](bugs-found-by-faults.md)
 - [Attacks on the fixes of causes](attacks-on-the-causes.md)
+- [Crossing calls with events](crossing-test.md)
+- [Each promise against a record of requests](promises-against-records.md), and [the outside check's verdicts](promise-checks-to-b1890f55.md)
+- [Every bug since b1890f55](bug-ledger.md), [what the fixes cost](cost-since-b1890f55.md), and the [known issues](known-issues-at-b1890f55.md) and [wrong answers](known-wrong-answers.md) at that commit

@@ -60,12 +60,18 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | bug | what it was |
 |---|---|
 | [adopted-zombie-time](adopted-zombie-time.md) | A subreaper was not told of the time that an adopted zombie had spent away |
+| [advised-neighbours](advised-neighbours.md) | A move dropped advice, and `mremap` then failed |
 | [after-one-giant](after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
 | [aimed-from-outside](aimed-from-outside.md) | A signal for one thread goes to the first, if its sender is outside the job |
 | [aimed-signals](aimed-signals.md) | A signal for one thread went to the first |
+| [alarm-in-cut](alarm-in-cut.md) | A timed wait overtakes an alarm in a short cut |
+| [alarm-just-before-timeout](alarm-just-before-timeout.md) | A guest's timed futex wait can return before the handler of an alarm that was due just earlier |
+| [answer-across-shared-edge](answer-across-shared-edge.md) | A buffer that ended in shared memory gave EFAULT |
+| [any-address-setting](any-address-setting.md) | A node with `address = "0.0.0.0"` got no work |
 | [asan-confined](asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
 | [asan-loses-output](asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
 | [attach-in-return](attach-in-return.md) | Pages on their way home landed in a System V segment |
+| [begun-on-full-disk](begun-on-full-disk.md) | A job that began on a full disk was never recorded |
 | [big-call-kills](big-call-kills.md) | A large write or read killed a guest on a host with little free memory |
 | [big-call-small-home](big-call-small-home.md) | A guest that was larger than its home was killed for a call that its host could have carried |
 | [big-reads](big-reads.md) | Large calls filled home's memory |
@@ -75,30 +81,49 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [blocked-runner](blocked-runner.md) | A guest that kept blocking its runner took the owner's core |
 | [blocked-writes-fill-home](blocked-writes-fill-home.md) | Blocked writes together filled a home |
 | [body-beside-replay](body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
+| [born-on-drained-host](born-on-drained-host.md) | New guests are born on a drained host |
 | [borrowed-for-receipt](borrowed-for-receipt.md) | A resumed `recvmmsg` or `recvmsg` borrows bytes below the stack |
 | [borrowed-stack](borrowed-stack.md) | A resumed call borrowed bytes below the stack |
+| [brake-undoes-stop](brake-undoes-stop.md) | A growing process at home can lose a SIGSTOP that comes just after a SIGCONT |
+| [buffer-changed-in-read](buffer-changed-in-read.md) | A read that failed with EFAULT lost its bytes |
+| [buffer-lost-to-brk](buffer-lost-to-brk.md) | A guest's waiting read loses its bytes if another thread's `brk` takes its buffer away |
 | [busy-writers](busy-writers.md) | Threads that kept writing starved their younger siblings |
 | [byte-shifter-test](byte-shifter-test.md) | A test forbade a move that roam has to make |
 | [cache-in-memory](cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
 | [cached-input-kills](cached-input-kills.md) | Runners' file caches filled a host |
+| [cached-input-refuses-lease](cached-input-refuses-lease.md) | A process outside the job cannot take a write lease on a file that a guest has read and closed, until 20 s after the job's last guest |
 | [callers-slower](callers-slower.md) | Workers that make many calls are sent away, and their job is slower than at home |
 | [callers-stop-moves](callers-stop-moves.md) | Home was called saturated while its keeper was nearly idle |
 | [cancelled-cpu-timer](cancelled-cpu-timer.md) | A CPU timer's signal came after the timer was cancelled |
 | [cancelled-line](cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
 | [chains-never-start](chains-never-start.md) | Processes were held for ever while a script looked at their progress |
 | [child-signal-thread](child-signal-thread.md) | SIGCHLD went to an idle thread |
+| [clock-at-1970](clock-at-1970.md) | A clock at 1970 cut its node off |
 | [closed-as-read-wakes](closed-as-read-wakes.md) | A read takes another file's bytes if its descriptor is replaced as it wakes |
 | [closed-as-write-wakes](closed-as-write-wakes.md) | A small write went to another pipe if its descriptor was replaced as it woke |
 | [closed-in-accept](closed-in-accept.md) | A resumed `accept` or `recvmsg` looks its descriptor up again |
 | [closed-in-read](closed-in-read.md) | A resumed read looked its descriptor up again |
 | [closed-in-write](closed-in-write.md) | A blocked write came up short if another thread closed its descriptor |
+| [closed-input-not-replayed](closed-input-not-replayed.md) | A replay lacks an input that has not changed |
+| [closed-read-faults](closed-read-faults.md) | A read failed with EFAULT, but had taken its bytes |
+| [cluster-jobs-omits-home](cluster-jobs-omits-home.md) | `roam jobs --cluster` left homes out without a word |
 | [confined-background-modes](confined-background-modes.md) | A background command of a confined shell is not stopped for setting the modes |
+| [confined-drops-lock](confined-drops-lock.md) | A confined job lost its caller's lock |
+| [confined-in-latin-folder](confined-in-latin-folder.md) | `--confine` failed in a folder whose name is not UTF-8 |
 | [confined-in-tmp](confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
 | [confined-input-pipe](confined-input-pipe.md) | A confined job could write to its input |
+| [confined-input-splits](confined-input-splits.md) | A confined job's related inputs came apart |
 | [confined-job-control](confined-job-control.md) | A shell inside a confined job had no job control |
+| [confined-late-lock](confined-late-lock.md) | A lock that a confined job takes on an inherited input from outside its folders ends with the job, and does not pass to its caller |
+| [confined-link-lock](confined-link-lock.md) | A lock made of a link gave EACCES in a confined job |
+| [confined-link-loop](confined-link-loop.md) | A link to itself kept every confined job from starting |
 | [confined-outsiders](confined-outsiders.md) | A confined job had a hold on its user's other processes |
 | [confined-plain-bytes](confined-plain-bytes.md) | A confined job's characters with the byte 0x9a are shown as `?` |
+| [confined-root-size-limit](confined-root-size-limit.md) | Root's confined job died of SIGXFSZ under `ulimit -f` |
+| [confined-root-uncovers](confined-root-uncovers.md) | Root's confined job read new secrets under /etc |
 | [confined-type-ahead](confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
+| [container-crash-spins](container-crash-spins.md) | The first process of a container repeated its crash for ever |
+| [container-first-stops](container-first-stops.md) | A SIGSTOP from inside stopped the first process of a container |
 | [continued-twice](continued-twice.md) | A process that was stopped just after a SIGCONT ran on |
 | [copied-cpuinfo](copied-cpuinfo.md) | `cp /proc/cpuinfo` failed under `--cpus` |
 | [copied-library](copied-library.md) | A program that reads code of the C library finds a patch there |
@@ -106,9 +131,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [copy-within-file](copy-within-file.md) | A copy within one file comes up short at an ignored signal or a move |
 | [covered-mapping](covered-mapping.md) | Private memory that was mapped over a file left it mapped at home |
 | [cpu-deadline-late](cpu-deadline-late.md) | A deadline on a CPU clock was late by the time spent away |
+| [cpu-limit-awaited-twice](cpu-limit-awaited-twice.md) | SIGXCPU comes twice to a process that waits for it |
+| [cpu-limit-warns-twice](cpu-limit-warns-twice.md) | SIGXCPU comes twice after a stay away |
 | [cpu-timer-sender](cpu-timer-sender.md) | The signal of a CPU timer seemed to come from another process |
 | [cpu-timer-twice](cpu-timer-twice.md) | A one-shot CPU timer fired twice |
+| [cpus-without-cores](cpus-without-cores.md) | The CPUs that `--cpus` adds are in no core, so `lscpu` and a recent GNU parallel miss them |
 | [crash-floods-link](crash-floods-link.md) | A host's crash filled its home's link |
+| [crash-kills-spawned](crash-kills-spawned.md) | A crash killed a child that another thread was spawning |
 | [crossed-failed-frame](crossed-failed-frame.md) | The SIGSEGV for a frame without room was lost |
 | [crowded-arrival](crowded-arrival.md) | A guest was killed on its host while a sibling arrived |
 | [ctrl-c-behind-semaphore](ctrl-c-behind-semaphore.md) | A Ctrl-C can be overtaken by a post to a named semaphore |
@@ -121,22 +150,34 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ctrl-c-overtaken](ctrl-c-overtaken.md) | A delayed SIGINT was overtaken by its sender's later writes |
 | [ctrl-c-under-lock](ctrl-c-under-lock.md) | Ctrl-C came with an access under a lock, which then stayed taken |
 | [cut-source-set-up](cut-source-set-up.md) | The fault matrix failed while it was setting up |
+| [daemon-restart-in-outage](daemon-restart-in-outage.md) | A restart of home's daemon ended the wait for its hosts |
+| [deleted-input-keeps-room](deleted-input-keeps-room.md) | A deleted input kept its room |
 | [deleted-scratch](deleted-scratch.md) | The keeper held every mapped file until the job ended |
+| [drain-beside-cut](drain-beside-cut.md) | A cut between two hosts keeps a drained guest frozen |
+| [drained-keeps-images](drained-keeps-images.md) | A drained host kept getting images |
 | [drained-terminal](drained-terminal.md) | An ignored signal made `tcdrain` fail |
 | [dropped-from-below](dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
+| [dropped-page-returns](dropped-page-returns.md) | A dropped page of a locked mapping came back |
 | [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
+| [empty-wait-writes](empty-wait-writes.md) | A wait that found no child changed its `rusage` |
+| [end-between-daemons](end-between-daemons.md) | A job that ended between two daemons was in neither the log nor the metrics |
+| [ended-last-digit](ended-last-digit.md) | A job's `ended` changed when the daemon restarted |
 | [endless-cpu-timer](endless-cpu-timer.md) | A CPU timer that was set to the longest time expired at a move |
 | [endless-reserver](endless-reserver.md) | A job that keeps reserving home's memory holds another's large processes |
 | [endless-start](endless-start.md) | Workers that read as they compute were taken to be starting for ever |
+| [enrolled-anew-strands-job](enrolled-anew-strands-job.md) | A running job cannot spread once its home is enrolled anew |
+| [evacuated-in-fifo-open](evacuated-in-fifo-open.md) | While a guest has to leave its host, the other end can miss its wait at a named pipe or a message queue, and its lingering `close` ends. A named pipe's reader can also be missed while it leaves home for lack of memory |
 | [exec-adds-time](exec-adds-time.md) | User and system time exceeded the CPU clock after an exec away |
 | [exec-after-suspend](exec-after-suspend.md) | Time ran backward across an `exec` after home had been suspended |
 | [exec-cpu-clock](exec-cpu-clock.md) | CPU clocks fell at an `exec` away |
 | [exec-cpu-timer](exec-cpu-timer.md) | CPU timers were lost in an exec |
 | [exec-in-map](exec-in-map.md) | An exec was killed because another thread had just mapped a file |
+| [exec-kills-spawned](exec-kills-spawned.md) | An exec killed a child that another thread was spawning |
 | [exec-takes-registers](exec-takes-registers.md) | A set-uid program got the registers of the thread that it replaced |
 | [exit-in-move-time](exit-in-move-time.md) | `wait4` left out the time away of a child that ended in a move |
 | [exit-signal](exit-signal.md) | A threaded child with an unusual exit signal killed its whole job |
 | [exit-signal-kills](exit-signal-kills.md) | A child's exit signal could end its keeper |
+| [expired-host-goes-on](expired-host-goes-on.md) | A host whose certificate had expired went on working |
 | [false-137](false-137.md) | A job that ended on a full disk was later listed as killed |
 | [family-on-disk](family-on-disk.md) | A family that has been on the disk may no longer fit anywhere |
 | [fast-owner](fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
@@ -144,13 +185,17 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [filtered-pidfd-wait](filtered-pidfd-wait.md) | `waitpid` found nothing after a pidfd was readable, in a parent with a seccomp filter of its own |
 | [filtered-reader](filtered-reader.md) | A reader with a seccomp filter of its own missed the CPU time used away |
 | [first-departure](first-departure.md) | A job's first move cut short the waits of its other processes |
+| [first-step-lost](first-step-lost.md) | The first single step on a host gives no SIGTRAP |
 | [first-zombie-time](first-zombie-time.md) | The `stat` of a zombie whose parent is outside the job lacked the time away |
+| [flagged-write-cut-short](flagged-write-cut-short.md) | A move cut a `pwritev2` that had a flag |
 | [flooded-link](flooded-link.md) | A healthy host was taken for silent while its link was flooded |
 | [fork-after-kill](fork-after-kill.md) | A child outlived a signal to its group |
 | [fork-on-disk](fork-on-disk.md) | A guest on the disk stood still at a fork |
 | [forked-again](forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
+| [forks-beside-cut](forks-beside-cut.md) | Forked workers cannot move between hosts that are cut off from each other |
 | [full-beside-spinner](full-beside-spinner.md) | A process that filled its home was held for as long as a sibling computed |
 | [full-disk-host](full-disk-host.md) | A host that failed every move was chosen for ever |
+| [grant-overtakes-mapping](grant-overtakes-mapping.md) | A grant overtook a change to a mapped file |
 | [granted-core-idle](granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
 | [growers-wait](growers-wait.md) | Held processes that would grow got next to no turns |
 | [growing-sibling](growing-sibling.md) | A held program did not act on SIGTERM while another of its threads was growing |
@@ -158,14 +203,19 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [growth-in-move](growth-in-move.md) | A process that grew during its move got a sibling killed |
 | [guarded-signal-stack](guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](guests-arguments.md) | A host's users could read guests' command lines |
+| [half-stored](half-stored.md) | Half of a store that faulted reached a shared file |
 | [handler-after-ignored](handler-after-ignored.md) | An ignored signal can reach a handler that is set just after it was sent |
 | [handler-in-vdso](handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
 | [hashing-test](hashing-test.md) | A test of hashing keepers no longer made them hash |
 | [held-cpu-timer](held-cpu-timer.md) | A process that had been held never handled its CPU timer's signal |
+| [held-dies-at-core-limit](held-dies-at-core-limit.md) | A held newborn died of a signal under --max-cores |
+| [held-dies-of-real-time](held-dies-of-real-time.md) | A held newborn dies of a real-time signal |
 | [held-for-a-dead-host](held-for-a-dead-host.md) | A held process that was to go to a dead host could not be woken |
+| [held-gets-old-value](held-gets-old-value.md) | A held process got an old signal's value |
 | [held-outruns-kill](held-outruns-kill.md) | A held process with threads outran a fatal signal |
 | [held-parent-set-up](held-parent-set-up.md) | A test of held parents waited in vain for parents to be held |
 | [held-state-lock](held-state-lock.md) | Any user could keep the daemon from starting |
+| [held-takes-other-code](held-takes-other-code.md) | A held process takes a kill as SI_QUEUE |
 | [held-with-filter](held-with-filter.md) | A program's own seccomp filter killed it when it was held |
 | [home-filled-at-once](home-filled-at-once.md) | Processes that fill their home at one instant were killed |
 | [host-disk-stall](host-disk-stall.md) | A stalled disk on a healthy host cost a job all its guests there |
@@ -181,7 +231,14 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [hung-server-signal](hung-server-signal.md) | A process that waited for a hung file server did not die of a fatal signal |
 | [hung-server-status](hung-server-status.md) | A fatal signal cannot end a traced thread's wait with the right status |
 | [hungry-parents](hungry-parents.md) | Parents that take much memory on their way to a lost child overfill their home |
+| [ignored-behind-shield](ignored-behind-shield.md) | An ignored signal stayed pending for the process, and killed it later |
+| [ignored-outlives-exec](ignored-outlives-exec.md) | An ignored signal outlived an exec |
+| [ignored-seen-pending](ignored-seen-pending.md) | An ignored signal showed as pending |
+| [ignored-twice-hangs](ignored-twice-hangs.md) | A wait with a mask of its own spun on a pending signal |
+| [ignored-twice-kills](ignored-twice-kills.md) | An ignored signal that was pending twice killed its process later |
 | [image-at-paused-home](image-at-paused-home.md) | A pause of home destroyed the image that home kept |
+| [image-on-drained-holder](image-on-drained-holder.md) | No replay began while the holders of its image were drained |
+| [interrupted-direct-read](interrupted-direct-read.md) | A read that a FUSE server gave up came back short |
 | [interrupted-mkdir](interrupted-mkdir.md) | An ignored signal told a FUSE server to give up a call on a path |
 | [interrupted-sync](interrupted-sync.md) | An ignored signal made a FUSE server give an `fsync` up |
 | [interruptible-among-threads](interruptible-among-threads.md) | A FUSE server gave a close up, though its caller had the ignored signals blocked |
@@ -191,11 +248,16 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [interruptible-server](interruptible-server.md) | A move or an ignored signal made a FUSE server give a write or a close up |
 | [joblib-exit-hangs](joblib-exit-hangs.md) | A joblib script did not end if some of its workers had been held |
 | [jobs-fill-home](jobs-fill-home.md) | Jobs that filled their home together were killed |
+| [joined-threads-unrecovered](joined-threads-unrecovered.md) | A replay differed in a thread's exit |
 | [jumps-fill-home](jumps-fill-home.md) | A handler that left by `siglongjmp` let a held process fill its home |
 | [keeper-descriptors](keeper-descriptors.md) | A keeper without descriptors dropped calls |
 | [keeper-error](keeper-error.md) | A process that was killed after an error of the keeper's left no record |
+| [kept-input-fills-disk](kept-input-fills-disk.md) | Inputs that were kept for a replay filled the disk |
+| [kept-input-refuses-lease](kept-input-refuses-lease.md) | A lease was refused under `--recover` |
 | [kept-on-server](kept-on-server.md) | A folder on a file server could not be removed |
 | [kept-stat-file](kept-stat-file.md) | A reader that kept `/proc/PID/stat` open, and a zombie's other files, lacked the time away |
+| [kill-behind-stop](kill-behind-stop.md) | `roam kill` leaves a job stopped if its stop was still under way |
+| [kill-hits-later-child](kill-hits-later-child.md) | `roam kill` signals children that are born seconds later |
 | [kill-misses-child](kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
 | [kill-processes-source](kill-processes-source.md) | In the fault matrix, processes went on whose bodies had been killed |
 | [killed-at-signal-limit](killed-at-signal-limit.md) | A real-time signal ended a threaded process wrongly at `RLIMIT_SIGPENDING` |
@@ -217,63 +279,123 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [late-unblocked-signal](late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
 | [leaps-fill-home](leaps-fill-home.md) | A handler that leaves by a jump without a call lets a held process fill its home |
+| [lent-file-stale](lent-file-stale.md) | A guest read old bytes of a lent file |
 | [lent-pidfd-wait](lent-pidfd-wait.md) | `waitpid` can find nothing after a pidfd from another process was readable |
+| [limited-deferred-map](limited-deferred-map.md) | `ulimit -d` killed a guest that mapped files |
 | [limited-from-outside](limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
 | [limited-from-shell](limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
 | [lingering-socket](lingering-socket.md) | A socket that lingered stalled its whole job |
+| [loan-sets-atime](loan-sets-atime.md) | A loan set the time of last access |
+| [locked-memory-kills](locked-memory-kills.md) | Locked memory above its limit could not come home |
 | [log-unwritten](log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-job-status](long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
+| [long-losses-forgotten](long-losses-forgotten.md) | Losses with long commands dropped out of the list |
 | [long-options](long-options.md) | Very long options hung `roam run`, or left files behind |
 | [long-reason](long-reason.md) | A host's reason had no limit at home |
 | [look-memory-hangs](look-memory-hangs.md) | The memory that is kept for waking parents could hang a job that fits |
 | [loopback-scan](loopback-scan.md) | A home could learn what listens on a host's loopback |
+| [loss-hidden-by-reload](loss-hidden-by-reload.md) | A reload on a full disk hides the losses of a running job |
+| [losses-left-out](losses-left-out.md) | `roam events --lost` left losses out without a word |
+| [losses-on-full-disk](losses-on-full-disk.md) | A job that ends on a full disk never records its last losses |
 | [lost-breakpoint](lost-breakpoint.md) | A breakpoint instruction raised no SIGTRAP |
 | [lost-command](lost-command.md) | The command on record for a lost process gave another answer |
+| [lost-command-altered](lost-command-altered.md) | The command for a lost process ran on other input |
+| [lost-fork-reruns-job](lost-fork-reruns-job.md) | The command on record for a lost fork ran its whole job again |
+| [low-water-cut-short](low-water-cut-short.md) | A move or an ignored signal cut a read below its low-water mark |
+| [low-water-recvmsg](low-water-recvmsg.md) | A move or an ignored signal can end a `recvmsg` with fewer bytes than its socket's `SO_RCVLOWAT` |
+| [machine-preloads-thread](machine-preloads-thread.md) | A thread from `/etc/ld.so.preload` makes `roam run` refuse |
 | [main-thread-signal](main-thread-signal.md) | A process's signal went to another thread than Linux would have chosen |
 | [many-stat-files](many-stat-files.md) | A monitor used up its room for seccomp filters |
 | [many-windows](many-windows.md) | A keeper's marks in a mapped file had no limit |
 | [mapped-both-ways](mapped-both-ways.md) | A private mapping missed stores through a shared one |
 | [mask-in-flood](mask-in-flood.md) | During a flood of ignored signals, a handler ran with that signal blocked |
+| [memory-by-creat](memory-by-creat.md) | A write to memory that was opened by creat was lost |
+| [memory-holder-leaves](memory-holder-leaves.md) | A write to a guest's memory is lost if the writer left first |
+| [memory-holder-unsearched](memory-holder-unsearched.md) | A write to a guest's memory is lost if its holder has many descriptors |
+| [memory-reached-unseen](memory-reached-unseen.md) | Some opens of a guest's memory still lead to its deputy |
+| [memory-written-from-home](memory-written-from-home.md) | A write through /proc/PID/mem went to the deputy |
+| [mergeable-hangs-move](mergeable-hangs-move.md) | Mergeable memory hangs a move |
+| [metrics-miss-users](metrics-miss-users.md) | The metrics count the waiting work of twelve users only |
 | [metrics-name-users](metrics-name-users.md) | The page of metrics named users |
 | [missed-wakeup](missed-wakeup.md) | A process slept through a semaphore that became zero |
 | [mixed-read-buffer](mixed-read-buffer.md) | A read into a mostly shared buffer was held for memory that it did not need |
 | [move-before-verdict](move-before-verdict.md) | A process moved to a host just before that was declared lost |
 | [move-drives-terminal](move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
+| [moved-cuts-linger](moved-cuts-linger.md) | A move ends a lingering close |
+| [moved-in-fifo-open](moved-in-fifo-open.md) | A move hides a process that waits to open a named pipe |
+| [moved-loses-message](moved-loses-message.md) | A move takes a receiver out of its message queue |
+| [moved-read-drops-write](moved-read-drops-write.md) | A write was lost after a move during a read from FUSE |
+| [moved-read-skips-call](moved-read-skips-call.md) | A call was skipped after a move during a read from FUSE |
+| [moved-state-ends-job](moved-state-ends-job.md) | A running job counted as killed once its file had been copied |
+| [moved-waiter-unrecovered](moved-waiter-unrecovered.md) | A semaphore's waiter that had been moved could not be replayed |
 | [mutual-reach](mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
+| [name-twice-after-restore](name-twice-after-restore.md) | A restored first machine can give out the name of a member that is off |
+| [named-threads-forgotten](named-threads-forgotten.md) | Signals went to wrong threads once the table of names had been full |
 | [narrow-host-idle](narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
+| [needless-return-kills](needless-return-kills.md) | New reasons to come home kill a large guest |
 | [nested-confine](nested-confine.md) | Confinement or a list of hosts was dropped without a word |
+| [nested-on-home](nested-on-home.md) | `--on home` was refused inside a job that had it |
+| [nested-site-defaults](nested-site-defaults.md) | An inner `roam run` ignored the site's `confine` and `hosts` |
+| [nested-without-environment](nested-without-environment.md) | `env -i` gets an inner `roam run` past the site's settings |
 | [nfs4-acl](nfs4-acl.md) | A file that an NFSv4 ACL denied to one user counted as public |
 | [no-body-on-disk](no-body-on-disk.md) | Two tests of `placement::disk` found no body |
 | [no-changing-places](no-changing-places.md) | A process that has to come home does not change places with a sibling |
 | [no-disk-kills](no-disk-kills.md) | Guests were not put on the disk of a host with other settings |
 | [no-later-images](no-later-images.md) | A full home refused to keep later images |
+| [noexec-map-kills](noexec-map-kills.md) | `mprotect` on a `noexec` mount stranded a guest |
 | [nonblocking-open](nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
 | [numa-policy-lost](numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
+| [one-use-handler-at-image](one-use-handler-at-image.md) | A handler for one use killed its process at an image |
+| [one-use-handler-in-outage](one-use-handler-in-outage.md) | A handler for one use killed a process that could not run |
 | [orphan-cpu-time](orphan-cpu-time.md) | A subreaper was not told of the time that its orphans had spent away |
 | [orphan-starts-late](orphan-starts-late.md) | At home, the child of a parent that is killed in its fork starts late |
+| [orphan-writes-memory](orphan-writes-memory.md) | An orphan's write to an inherited /proc/PID/mem was lost |
+| [outage-without-address](outage-without-address.md) | A replay at home waited for home's address |
 | [overdue-terminal](overdue-terminal.md) | A terminal's timeout did not end while another thread kept stopping |
 | [overflow-hangs](overflow-hangs.md) | A process that overflowed its stack never ended |
 | [overflowed-stack](overflowed-stack.md) | A SIGSEGV handler without room was started again and again |
+| [own-cpu-refused](own-cpu-refused.md) | Under a small `--cpus`, binding to the CPU that `sched_getcpu` names can fail |
 | [own-job-kills-guest](own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
+| [own-reads-uncounted](own-reads-uncounted.md) | `/proc/self/io` lacked a guest's latest reads |
+| [own-sigio-late](own-sigio-late.md) | A write returned before the SIGIO that it had raised |
+| [own-thread-count-ignored](own-thread-count-ignored.md) | Under `--cpus`, a script's own `OMP_NUM_THREADS` does not reach NumPy |
+| [owner-without-daemon](owner-without-daemon.md) | An owner's memory kills a guest while the host's daemon is down |
 | [packed-home-kills](packed-home-kills.md) | Jobs that together outgrew their home had processes killed there |
 | [paged-sparse](paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
 | [parent-on-disk](parent-on-disk.md) | A guest on the disk saw no lost child and ran no handler |
+| [parents-pass-max-cores](parents-pass-max-cores.md) | Parents of four were never held for `--max-cores` |
+| [parents-signal-kills-child](parents-signal-kills-child.md) | A child dies of a signal that was sent to its threaded parent during the fork |
 | [partly-regrown-map](partly-regrown-map.md) | Changed pages of a private mapping outlived a truncation that did not empty the file |
 | [passed-stat-file](passed-stat-file.md) | A reader that got `/proc/PID/stat` over a socket was not shown the time away |
 | [patched-code](patched-code.md) | A program crashed after it had copied or dropped patched code |
+| [pause-loses-call](pause-loses-call.md) | A stop of a runner lost a guest's call |
+| [paused-replay-hangs](paused-replay-hangs.md) | A stalled replay hung for good after a pause of its host |
 | [paused-runner-test](paused-runner-test.md) | A test of a paused host failed once |
 | [pidfd-waitpid](pidfd-waitpid.md) | `waitpid` found nothing although the child's pidfd was readable |
+| [pinned-by-sibling](pinned-by-sibling.md) | Under `--recover`, a file that a guest has unmapped stays open until its next image, so another process cannot lease it, or free its room on a roomy disk |
 | [piped-question](piped-question.md) | A confined job can ask the terminal emulator a question through a pipe |
 | [planted-link](planted-link.md) | A link that a confined job has left leads its user's shell outside |
 | [poisoned-cache](poisoned-cache.md) | One home could change a library that another home's job had mapped |
 | [populate-kills](populate-kills.md) | `MAP_POPULATE` got a process killed |
+| [populated-map-changes](populated-map-changes.md) | A populated mapping followed its file |
+| [populated-map-kills](populated-map-kills.md) | A large guest is killed for MAP_POPULATE or mprotect of a file |
 | [power-cut-status](power-cut-status.md) | A job that had ended well was listed as killed after a power cut |
+| [preload-lost-in-upgrade](preload-lost-in-upgrade.md) | During an upgrade a job ran without its `LD_PRELOAD` |
+| [preloaded-thread-refused](preloaded-thread-refused.md) | A preloaded library's thread had every job refused |
 | [private-mount](private-mount.md) | A program on a private FUSE mount stayed at home |
 | [proc-cpu-time](proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [queued-in-crowd](queued-in-crowd.md) | Queued signals back up on crowded nodes |
+| [quit-in-outage](quit-in-outage.md) | SIGQUIT did not end a process during an outage |
 | [random-into-stale](random-into-stale.md) | `getrandom` came up short at the edge of a stale mapping |
+| [random-under-timer](random-under-timer.md) | A long getrandom never ends under a timer |
+| [reached-in-outage](reached-in-outage.md) | In an outage, process_vm_readv was made on the deputy |
 | [read-into-mapping](read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
+| [read-only-loses-to-default](read-only-loses-to-default.md) | A default made a `--read-only` folder writable |
+| [read-only-moved-aside](read-only-moved-aside.md) | A job could move a read-only folder aside |
+| [read-only-second-link](read-only-second-link.md) | A job could replace the second link on a read-only path |
+| [read-over-own-vectors](read-over-own-vectors.md) | A `readv` over its own vectors went wrong |
+| [read-past-count](read-past-count.md) | A read changed its buffer past its count |
 | [recalled-grower](recalled-grower.md) | A parent that had just grown was frozen for its whole return |
 | [recalled-large-writer](recalled-large-writer.md) | A parent that has written much of a stale mapping sees a lost child late |
 | [recalled-parent](recalled-parent.md) | A large parent that had to come home saw its lost child late |
@@ -285,11 +407,27 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [recovery-without-room](recovery-without-room.md) | A process was not recovered if memory was full for a moment |
 | [recvmmsg-hangs](recvmmsg-hangs.md) | A `recvmmsg` that had timed out was made again |
 | [refused-futex](refused-futex.md) | A long futex wait that Linux refuses was carried out |
+| [refused-map-strands](refused-map-strands.md) | A failed `MAP_FIXED` stranded a guest |
 | [refused-type-ahead](refused-type-ahead.md) | Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI` |
 | [regrown-from-outside](regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
 | [regrown-map](regrown-map.md) | Changed pages of a private mapping outlived a truncation |
+| [rehearsal-outlives-term](rehearsal-outlives-term.md) | A rehearsed answer outlived its term |
+| [rehearsed-own-link](rehearsed-own-link.md) | A rehearsal followed a link to the keeper's descriptors |
+| [reload-awaiting-upgrade](reload-awaiting-upgrade.md) | A reload changed nothing while an upgrade was awaited |
+| [reload-forgets-long-job](reload-forgets-long-job.md) | A reload made a long job the first to be forgotten |
+| [reload-hides-refusal](reload-hides-refusal.md) | A reload succeeds with a port that another program has |
+| [reload-in-shutdown](reload-in-shutdown.md) | A reload ended a shutdown's wait |
+| [reload-moves-port](reload-moves-port.md) | Keepers called a host's old port |
+| [reload-of-comment-fails](reload-of-comment-fails.md) | A reload failed for a new comment while an upgrade was awaited |
 | [reload-stops-node](reload-stops-node.md) | A reload with a wrong setting stopped the node |
+| [reload-wakes-guests](reload-wakes-guests.md) | A reload brings guests back from the disk on a closed node |
+| [reload-while-disk-full](reload-while-disk-full.md) | A restart on a full disk forgets an ended job's record |
 | [reload-wrong-cgroup](reload-wrong-cgroup.md) | A reload with a wrong `guests_cgroup` stopped the node |
+| [remap-in-precopy](remap-in-precopy.md) | An `mremap` of several mappings fails while the process is being copied |
+| [remapped-not-writable](remapped-not-writable.md) | `mprotect` of a shared mapping gave EACCES |
+| [removal-never-told](removal-never-told.md) | IN_DELETE_SELF never came |
+| [removed-folder-lives](removed-folder-lives.md) | An open folder outlived its removal |
+| [renamed-input-not-replayed](renamed-input-not-replayed.md) | A renamed input on a short disk is lost to a replay |
 | [replaced-mapping](replaced-mapping.md) | A process could not come home after it had mapped one file over another |
 | [replay-after-many-deletions](replay-after-many-deletions.md) | Files that ended processes had deleted cost a living one its recovery |
 | [replay-after-many-maps](replay-after-many-maps.md) | One process's many files made all others unrecoverable |
@@ -322,9 +460,28 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [requests-fill-home](requests-fill-home.md) | Repeated SIGTERMs let a held process fill its home |
 | [reserve-kills-guest](reserve-kills-guest.md) | Raising the reserve killed guests |
 | [resized-window](resized-window.md) | The first ignored signal cut a threaded process's call short |
+| [restart-faults-blocked](restart-faults-blocked.md) | A fault at a restarted call killed despite its handler |
+| [restore-revives-token](restore-revives-token.md) | A restore revives used tokens |
+| [restored-at-new-address](restored-at-new-address.md) | A first machine that was restored at a new address never met its cluster |
+| [restored-under-daemon](restored-under-daemon.md) | A charter that is rolled back under a running daemon stays so |
 | [resumed-receipt-header](resumed-receipt-header.md) | A `recvmsg` that was cut in two left a part of its header wrong |
 | [return-at-limit](return-at-limit.md) | A process at its `ulimit -v` could not come home |
 | [return-waits-in-vain](return-waits-in-vain.md) | A return waited for ever for jobs that could make no room |
+| [revoke-by-old-authority](revoke-by-old-authority.md) | `roam revoke` succeeded on the first machine of an earlier cluster |
+| [revoke-hits-old-key](revoke-hits-old-key.md) | After a restore, `roam revoke` revokes a key that is revoked already |
+| [revoked-after-restore](revoked-after-restore.md) | A revocation after a restore shut nobody out |
+| [revoked-beside-full-disk](revoked-beside-full-disk.md) | A home with a full disk went on making a revoked host's calls |
+| [revoked-still-missed](revoked-still-missed.md) | `roam jobs --cluster` named a revoked node for good |
+| [rewound-after-rename](rewound-after-rename.md) | A rewound process read a newer input after renaming another file |
+| [rewound-after-seek](rewound-after-seek.md) | A rewound process read newer bytes after a seek |
+| [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
+| [rewound-other-input](rewound-other-input.md) | A rewound process read a newer input |
+| [rewound-other-link](rewound-other-link.md) | A rewound process follows a changed link to another input |
+| [rewound-other-mapping](rewound-other-mapping.md) | A rewound process gets newer bytes through a mapping |
+| [rewound-other-status](rewound-other-status.md) | A rewound process gets a newer status, or newer bytes in a writable mapping |
+| [rewound-own-write](rewound-own-write.md) | A rewound process is ended by its own write |
+| [rewound-past-watcher](rewound-past-watcher.md) | A process was rewound past reads that its parent had seen |
+| [rewound-read-again](rewound-read-again.md) | A rewound process is ended for bytes that it has read again |
 | [rewritten-input](rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-negative-timeout](ring-negative-timeout.md) | A wait for an io_uring never ended, if a part of its timeout was negative |
 | [ring-read-time](ring-read-time.md) | A read through an io_uring lacks the CPU time used away |
@@ -333,10 +490,24 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ring-wait](ring-wait.md) | An ignored signal made a wait for an io_uring fail |
 | [sanitizer-lost](sanitizer-lost.md) | A program built with a sanitizer was lost |
 | [second-ctrl-c](second-ctrl-c.md) | A Python program that was held on a full home did not act on Ctrl-C |
+| [second-reload-kills](second-reload-kills.md) | Two SIGHUPs a few milliseconds apart killed the daemon |
+| [settings-misread](settings-misread.md) | Settings that cannot be meant pass the check |
+| [settings-out-of-reach](settings-out-of-reach.md) | A dangling link to the settings counts as no settings |
+| [shared-advice-stays](shared-advice-stays.md) | Advice stays on a shared mapping |
+| [shared-folder-loses-files](shared-folder-loses-files.md) | The daemon deletes users' files in a folder that it shares |
 | [shared-growth-kills](shared-growth-kills.md) | Workers that filled their home with shared memory were killed |
+| [shared-pages-not-resident](shared-pages-not-resident.md) | Shared pages are never resident on a host |
 | [shared-pipe-reopened](shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
+| [shared-sleep-ends-early](shared-sleep-ends-early.md) | A sleep gets an earlier call's deadline |
 | [short-name-buffer](short-name-buffer.md) | A move lost a process whose buffer was too short for a sender's name |
 | [shut-down-in-write](shut-down-in-write.md) | A resumed write to a Unix socket missed its end |
+| [shutdown-beside-cut](shutdown-beside-cut.md) | A shutdown lost guests whose host could not reach another host |
+| [shutdown-from-disk](shutdown-from-disk.md) | A shutdown stopped waiting for a guest that was on its way |
+| [shutdown-gives-up-early](shutdown-gives-up-early.md) | A shutdown gives up a large guest sooner than it did |
+| [shutdown-in-arrival](shutdown-in-arrival.md) | A process went on moving to a host that was shutting down |
+| [shutdown-misses-room](shutdown-misses-room.md) | Guests did not find the few nodes with room before a shutdown |
+| [shutdown-without-home-daemon](shutdown-without-home-daemon.md) | A shutdown lost the guests of a home without a daemon |
+| [shutdowns-together](shutdowns-together.md) | Hosts that were switched off together lost guests |
 | [sibling-left-behind](sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
 | [signal-kills-held](signal-kills-held.md) | A signal killed held processes that would have handled it |
@@ -345,6 +516,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [sigpipe-sender](sigpipe-sender.md) | The SIGPIPE of a resumed write named the keeper as its sender |
 | [silent-host-time](silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time (**partly open**) |
 | [silent-runner](silent-runner.md) | A starved runner that copies a large call is taken for dead |
+| [site-read-only-wins](site-read-only-wins.md) | A job could write in a folder of the site's `read_only` |
+| [sleepers-cost-owner](sleepers-cost-owner.md) | A guest with 2,000 sleeping threads costs its host's owner an eighth of a core |
 | [slow-calls-of-many-jobs](slow-calls-of-many-jobs.md) | The slow calls of many jobs filled their home |
 | [slow-ctrl-c](slow-ctrl-c.md) | On a slow machine, a program that was held for memory did not act on Ctrl-C |
 | [slow-kill-loop](slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
@@ -372,20 +545,27 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [starved-keeper](starved-keeper.md) | A parent sees its lost children late if its keeper gets little CPU time |
 | [starved-on-a-home](starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
 | [starved-thread](starved-thread.md) | A thread at home stood still for good beside many that poll |
+| [stat-breaks-lease](stat-breaks-lease.md) | A guest's `stat` broke a lease |
+| [stays-on-disk-without-daemon](stays-on-disk-without-daemon.md) | Without a daemon, a guest stays on the disk after its owner's need has passed |
 | [steered-notice](steered-notice.md) | A link could lead word of a loss to another terminal |
 | [still-stored-from-outside](still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
 | [stolen-keyboard](stolen-keyboard.md) | A confined job could take the keyboard from the rest of its pipeline |
 | [stop-seen-early](stop-seen-early.md) | A process ran on after its parent had seen it stop |
+| [stopped-daemon-kills](stopped-daemon-kills.md) | No guest could come home from a host without its daemon |
 | [stopped-replay](stopped-replay.md) | A replay computed on after its parent had seen it stop |
+| [stopped-write-doubled](stopped-write-doubled.md) | A part of a write was made twice |
 | [stored-from-outside](stored-from-outside.md) | A private mapping missed stores by a process outside the job |
 | [strict-overcommit](strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
 | [strict-seccomp](strict-seccomp.md) | Seccomp's strict mode could not be entered |
 | [strict-threads](strict-threads.md) | Only one thread of a process could enter seccomp's strict mode |
 | [stuck-guest](stuck-guest.md) | A guest could take the owner's CPU time |
+| [suspend-awaiting-upgrade](suspend-awaiting-upgrade.md) | A suspend left a node draining while its upgrade from 0.1.0 was awaited |
+| [suspend-in-large-write](suspend-in-large-write.md) | A suspend of 30 s killed guests that were writing |
 | [swapped-descriptor](swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
 | [terminal-answer](terminal-answer.md) | A confined job could have the terminal emulator type into the shell |
 | [terminal-answer-left](terminal-answer-left.md) | A confined job could still have the terminal emulator answer into the shell |
 | [terminal-read](terminal-read.md) | An ignored signal cut a raw terminal's read short |
+| [thread-reads-uncounted](thread-reads-uncounted.md) | A thread's own `io` under `/proc` lacks the reads that its host has answered |
 | [threaded-terminal](threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [ticking-small-home](ticking-small-home.md) | A guest under a fast timer is brought to a home that it does not fit |
 | [timeout-set-by-another](timeout-set-by-another.md) | An ignored signal makes a read fail, if another process has given the socket its timeout |
@@ -395,6 +575,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [timer-id-as-sender](timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
 | [timer-runs-ahead](timer-runs-ahead.md) | On a host a CPU timer ran ahead of the CPU clock, and over moves it fell behind |
 | [tiny-stack](tiny-stack.md) | A patched call wrote below a very small stack |
+| [trap-like-exit](trap-like-exit.md) | A queued SIGTRAP passed for an exit |
 | [trickling-terminal](trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](truncated-map.md) | A process could not come home to a file that had shrunk |
 | [trusted-allocation-kills](trusted-allocation-kills.md) | An allocation that did not fit ran on trust, although it only had to wait |
@@ -404,7 +585,12 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [typed-after-prompt](typed-after-prompt.md) | A confined job read what was typed after it had ended |
 | [unequal-shares](unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
 | [unfinished-calls](unfinished-calls.md) | Four calls were not resumed exactly |
+| [unfinished-on-full-disk](unfinished-on-full-disk.md) | A full disk after a power cut costs the list of unfinished processes |
+| [unforced-memory](unforced-memory.md) | With `proc_mem.force_override=ptrace` processes cannot move, and `roam doctor` does not say so |
 | [unmap-and-fork](unmap-and-fork.md) | A child had a mapping that its deputy lacked |
+| [unreachable-feeder](unreachable-feeder.md) | Each chunk waited for a feeder that was out of reach |
+| [unreachable-relay](unreachable-relay.md) | Each mapped file waited for a feeder that was out of reach |
+| [unrewound-same-input](unrewound-same-input.md) | A process is not rewound although its input has the same bytes |
 | [unseen-growth](unseen-growth.md) | Growth at home that only samples see can get a worker killed |
 | [untraced-child](untraced-child.md) | An untraced child could not write, sleep or exec |
 | [untraced-clone3](untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
@@ -413,16 +599,26 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [unwoken-futex](unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
 | [valgrind-killed](valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [vectored-read-kills](vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
+| [vectored-write-in-pieces](vectored-write-in-pieces.md) | The rest of a moved `writev` goes buffer by buffer |
+| [vfork-first-outlives-term](vfork-first-outlives-term.md) | At home, a fatal signal for a job's first process waits until its `vfork` child execs or ends |
 | [vfork-orphan-home](vfork-orphan-home.md) | An orphan of `vfork` cannot come home before its exec |
 | [vfork-orphan-lost](vfork-orphan-lost.md) | An orphan of `vfork` is not recovered |
+| [vfork-outruns-cpu-limit](vfork-outruns-cpu-limit.md) | A vfork child on a host has no limit on CPU time |
+| [vfork-parent-outlives-term](vfork-parent-outlives-term.md) | The parent of a `vfork` outlives a fatal signal until its child goes on |
 | [waiting-mapper](waiting-mapper.md) | Threads stood still while another slept in a mapping call |
+| [waiting-thread-gets-no-image](waiting-thread-gets-no-image.md) | A waiting thread stops all later images |
+| [waiting-thread-pins](waiting-thread-pins.md) | A waiting thread keeps a computing process at home |
+| [waiting-thread-stalls-job](waiting-thread-stalls-job.md) | Growing workers with a waiting thread stand still |
 | [waits-for-home](waits-for-home.md) | A process waited for good to come home for a call |
+| [wake-overtakes-signal](wake-overtakes-signal.md) | A wake-up overtakes pthread_kill on a host |
 | [wide-pool-exit](wide-pool-exit.md) | The keeper of a wide pool served nothing for minutes when the job first spread |
 | [widely-regrown-map](widely-regrown-map.md) | Changed pages of a large private mapping outlived a truncation |
 | [woken-parents-fill-home](woken-parents-fill-home.md) | Parents that were woken for lost children overfilled their home |
 | [workers-go-back-and-forth](workers-go-back-and-forth.md) | Workers that run commands went back and forth |
 | [workers-with-commands](workers-with-commands.md) | Workers that run commands were not seen to lack a core |
 | [write-under-timer](write-under-timer.md) | A large write under a timer never returned |
+| [writev-sends-changed-vector](writev-sends-changed-vector.md) | A resumed writev writes its changed vector as data |
+| [written-in-outage](written-in-outage.md) | In an outage, process_vm_writev returned and was lost |
 | [written-memfd](written-memfd.md) | A private mapping of a memfd missed later writes |
 | [young-workers-killed](young-workers-killed.md) | Workers that filled their home in their first moments were killed |
 | [zeros-never-return](zeros-never-return.md) | A guest that had read many zeros never came home from an older host |

@@ -1,0 +1,379 @@
+# Every bug since b1890f55
+
+| bugs | mended | open, with a marked test | open, with none |
+|---|---|---|---|
+| the 88 cases that failed at b1890f55 | 80 | 8 | 0 |
+| found since, or second forms of those; fixes' own regressions included | 79 | 27 | the last lines of `tests/cases/unshown.txt` |
+| known before | 4 | 60 | 98 |
+
+"Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
+What it takes to meet a bug, in the README's list, is model-labelled.
+
+## The cases that failed at b1890f55
+| bug | state | test |
+|---|---|---|
+| [moved-read-drops-write](bugs/moved-read-drops-write.md) | mended | `tests/cases/moved-read-drops-write` |
+| [stopped-write-doubled](bugs/stopped-write-doubled.md) | mended | `tests/cases/stopped-write-doubled` |
+| [confined-drops-lock](bugs/confined-drops-lock.md) | mended | `tests/cases/confined-drops-lock` |
+| [rewound-folder-empty](bugs/rewound-folder-empty.md) | mended | `tests/cases/rewound-folder-empty` |
+| [lent-file-stale](bugs/lent-file-stale.md) | mended | `tests/cases/lent-file-stale` |
+| [rewound-other-input](bugs/rewound-other-input.md) | mended | `tests/cases/rewound-other-input` |
+| [rewound-past-watcher](bugs/rewound-past-watcher.md) | mended | `tests/cases/rewound-past-watcher` |
+| [grant-overtakes-mapping](bugs/grant-overtakes-mapping.md) | mended | `tests/cases/grant-overtakes-mapping` |
+| [confined-input-splits](bugs/confined-input-splits.md) | mended | `tests/cases/confined-input-splits` |
+| [deleted-input-keeps-room](bugs/deleted-input-keeps-room.md) | mended | `tests/cases/deleted-input-keeps-room` |
+| [kept-input-fills-disk](bugs/kept-input-fills-disk.md) | mended | `tests/cases/kept-input-fills-disk` |
+| [remapped-not-writable](bugs/remapped-not-writable.md) | mended | `tests/cases/remapped-not-writable` |
+| [removal-never-told](bugs/removal-never-told.md) | mended | `tests/cases/removal-never-told` |
+| [memory-written-from-home](bugs/memory-written-from-home.md) | mended | `tests/cases/memory-written-from-home` |
+| [written-in-outage](bugs/written-in-outage.md) | mended | `tests/cases/written-in-outage` |
+| [reached-in-outage](bugs/reached-in-outage.md) | mended | `tests/cases/reached-in-outage` |
+| [memory-by-creat](bugs/memory-by-creat.md) | mended | `tests/cases/memory-by-creat` |
+| [half-stored](bugs/half-stored.md) | mended | `tests/cases/half-stored` |
+| [held-gets-old-value](bugs/held-gets-old-value.md) | mended | `tests/cases/held-gets-old-value` |
+| [lost-command-altered](bugs/lost-command-altered.md) | mended | `tests/cases/lost-command-altered` |
+| [begun-on-full-disk](bugs/begun-on-full-disk.md) | mended | `tests/cases/begun-on-full-disk` |
+| [reload-forgets-long-job](bugs/reload-forgets-long-job.md) | mended | `tests/cases/reload-forgets-long-job` |
+| [read-only-loses-to-default](bugs/read-only-loses-to-default.md) | mended | `tests/cases/read-only-loses-to-default` |
+| [read-only-moved-aside](bugs/read-only-moved-aside.md) | mended | `tests/cases/read-only-moved-aside` |
+| [confined-root-uncovers](bugs/confined-root-uncovers.md) | mended | `tests/cases/confined-root-uncovers` |
+| [restored-at-new-address](bugs/restored-at-new-address.md) | mended | `tests/cases/restored-at-new-address` |
+| [revoked-after-restore](bugs/revoked-after-restore.md) | mended | `tests/cases/revoked-after-restore` |
+| [revoked-beside-full-disk](bugs/revoked-beside-full-disk.md) | mended | `tests/cases/revoked-beside-full-disk` |
+| [revoke-by-old-authority](bugs/revoke-by-old-authority.md) | mended | `tests/cases/revoke-by-old-authority` |
+| [expired-host-goes-on](bugs/expired-host-goes-on.md) | mended | `tests/cases/expired-host-goes-on` |
+| [reload-awaiting-upgrade](bugs/reload-awaiting-upgrade.md) | mended | `tests/cases/reload-awaiting-upgrade` |
+| [one-use-handler-in-outage](bugs/one-use-handler-in-outage.md) | mended | `tests/cases/one-use-handler-in-outage` |
+| [shutdown-from-disk](bugs/shutdown-from-disk.md) | mended | `tests/cases/shutdown-from-disk` |
+| [shutdown-in-arrival](bugs/shutdown-in-arrival.md) | mended | `tests/cases/shutdown-in-arrival` |
+| [suspend-in-large-write](bugs/suspend-in-large-write.md) | mended | `tests/cases/suspend-in-large-write` |
+| [stopped-daemon-kills](bugs/stopped-daemon-kills.md) | mended | `tests/cases/stopped-daemon-kills` |
+| [daemon-restart-in-outage](bugs/daemon-restart-in-outage.md) | mended | `tests/cases/daemon-restart-in-outage` |
+| [held-dies-at-core-limit](bugs/held-dies-at-core-limit.md) | mended | `tests/cases/held-dies-at-core-limit` |
+| [reload-moves-port](bugs/reload-moves-port.md) | mended | `tests/cases/reload-moves-port` |
+| [second-reload-kills](bugs/second-reload-kills.md) | mended | `tests/cases/second-reload-kills` |
+| [exec-kills-spawned](bugs/exec-kills-spawned.md) | mended | `tests/cases/exec-kills-spawned` |
+| [crash-kills-spawned](bugs/crash-kills-spawned.md) | mended | `tests/cases/crash-kills-spawned` |
+| [ignored-twice-kills](bugs/ignored-twice-kills.md) | mended | `tests/cases/ignored-twice-kills` |
+| [ignored-behind-shield](bugs/ignored-behind-shield.md) | mended | `tests/cases/ignored-behind-shield` |
+| [limited-deferred-map](bugs/limited-deferred-map.md) | mended | `tests/cases/limited-deferred-map` |
+| [refused-map-strands](bugs/refused-map-strands.md) | mended | `tests/cases/refused-map-strands` |
+| [restart-faults-blocked](bugs/restart-faults-blocked.md) | mended | `tests/cases/restart-faults-blocked` |
+| [paused-replay-hangs](bugs/paused-replay-hangs.md) | mended | `tests/cases/paused-replay-hangs` |
+| [container-crash-spins](bugs/container-crash-spins.md) | mended | `tests/cases/container-crash-spins` |
+| [outage-without-address](bugs/outage-without-address.md) | mended | `tests/cases/outage-without-address` |
+| [pause-loses-call](bugs/pause-loses-call.md) | mended | `tests/cases/slow/pause-loses-call` |
+| [unreachable-feeder](bugs/unreachable-feeder.md) | mended | `tests/cases/unreachable-feeder` |
+| [image-on-drained-holder](bugs/image-on-drained-holder.md) | mended | `tests/cases/image-on-drained-holder` |
+| [quit-in-outage](bugs/quit-in-outage.md) | mended | `tests/cases/quit-in-outage` |
+| [ignored-twice-hangs](bugs/ignored-twice-hangs.md) | mended | `tests/cases/ignored-twice-hangs` |
+| [trap-like-exit](bugs/trap-like-exit.md) | mended | `tests/cases/trap-like-exit` |
+| [brake-undoes-stop](bugs/brake-undoes-stop.md) | open | `tests/cases/brake-undoes-stop` |
+| [confined-link-lock](bugs/confined-link-lock.md) | mended | `tests/cases/confined-link-lock` |
+| [cluster-jobs-omits-home](bugs/cluster-jobs-omits-home.md) | mended | `tests/cases/cluster-jobs-omits-home` |
+| [cpus-without-cores](bugs/cpus-without-cores.md) | open | `tests/cases/cpus-without-cores` |
+| [own-thread-count-ignored](bugs/own-thread-count-ignored.md) | open | `tests/cases/own-thread-count-ignored` |
+| [advised-neighbours](bugs/advised-neighbours.md) | mended | `tests/cases/advised-neighbours` |
+| [remap-in-precopy](bugs/remap-in-precopy.md) | open | `tests/cases/remap-in-precopy` |
+| [answer-across-shared-edge](bugs/answer-across-shared-edge.md) | mended | `tests/cases/answer-across-shared-edge` |
+| [stat-breaks-lease](bugs/stat-breaks-lease.md) | mended | `tests/cases/stat-breaks-lease` |
+| [kept-input-refuses-lease](bugs/kept-input-refuses-lease.md) | mended | `tests/cases/kept-input-refuses-lease` |
+| [loan-sets-atime](bugs/loan-sets-atime.md) | mended | `tests/cases/loan-sets-atime` |
+| [parents-signal-kills-child](bugs/parents-signal-kills-child.md) | open | `tests/cases/parents-signal-kills-child` |
+| [empty-wait-writes](bugs/empty-wait-writes.md) | mended | `tests/cases/empty-wait-writes` |
+| [own-reads-uncounted](bugs/own-reads-uncounted.md) | mended | `tests/cases/own-reads-uncounted` |
+| [own-cpu-refused](bugs/own-cpu-refused.md) | open | `tests/cases/own-cpu-refused` |
+| [named-threads-forgotten](bugs/named-threads-forgotten.md) | mended | `tests/cases/named-threads-forgotten` |
+| [ignored-seen-pending](bugs/ignored-seen-pending.md) | mended | `tests/cases/ignored-seen-pending` |
+| [rehearsed-own-link](bugs/rehearsed-own-link.md) | mended | `tests/cases/rehearsed-own-link` |
+| [rehearsal-outlives-term](bugs/rehearsal-outlives-term.md) | mended | `tests/cases/rehearsal-outlives-term` |
+| [moved-waiter-unrecovered](bugs/moved-waiter-unrecovered.md) | mended | `tests/cases/moved-waiter-unrecovered` |
+| [joined-threads-unrecovered](bugs/joined-threads-unrecovered.md) | mended | `tests/cases/joined-threads-unrecovered` |
+| [drained-keeps-images](bugs/drained-keeps-images.md) | mended | `tests/cases/drained-keeps-images` |
+| [suspend-awaiting-upgrade](bugs/suspend-awaiting-upgrade.md) | mended | named in its file |
+| [any-address-setting](bugs/any-address-setting.md) | mended | `tests/cases/any-address-setting` |
+| [unforced-memory](bugs/unforced-memory.md) | open | `tests/cases/slow/unforced-memory` |
+| [clock-at-1970](bugs/clock-at-1970.md) | mended | `tests/cases/slow/clock-at-1970` |
+| [parents-pass-max-cores](bugs/parents-pass-max-cores.md) | mended | `tests/cases/parents-pass-max-cores` |
+| [sleepers-cost-owner](bugs/sleepers-cost-owner.md) | open | `tests/cases/sleepers-cost-owner` |
+| [preloaded-thread-refused](bugs/preloaded-thread-refused.md) | mended | `tests/cases/preloaded-thread-refused` |
+| [nested-on-home](bugs/nested-on-home.md) | mended | `tests/cases/nested-on-home` |
+| [confined-link-loop](bugs/confined-link-loop.md) | mended | `tests/cases/confined-link-loop` |
+| [confined-in-latin-folder](bugs/confined-in-latin-folder.md) | mended | `tests/cases/confined-in-latin-folder` |
+
+## Found since
+| bug | state | test |
+|---|---|---|
+| [alarm-in-cut](bugs/alarm-in-cut.md) | mended | `tests/cases/alarm-in-cut` |
+| [alarm-just-before-timeout](bugs/alarm-just-before-timeout.md) | open | `tests/cases/alarm-just-before-timeout` |
+| [born-on-drained-host](bugs/born-on-drained-host.md) | open | `tests/cases/born-on-drained-host` |
+| [buffer-changed-in-read](bugs/buffer-changed-in-read.md) | mended | `tests/cases/buffer-changed-in-read` |
+| [buffer-lost-to-brk](bugs/buffer-lost-to-brk.md) | open | `tests/cases/buffer-lost-to-brk` |
+| [cached-input-refuses-lease](bugs/cached-input-refuses-lease.md) | open | `tests/cases/cached-input-refuses-lease` |
+| [closed-input-not-replayed](bugs/closed-input-not-replayed.md) | mended | `tests/cases/closed-input-not-replayed` |
+| [closed-read-faults](bugs/closed-read-faults.md) | mended | `tests/programs/regressions/closed-read-faults.c` |
+| [confined-late-lock](bugs/confined-late-lock.md) | open | `tests/cases/confined-late-lock` |
+| [confined-root-size-limit](bugs/confined-root-size-limit.md) | mended | `tests/cases/confined-root-size-limit` |
+| [container-first-stops](bugs/container-first-stops.md) | mended | named in its file |
+| [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | open | `tests/cases/cpu-limit-awaited-twice` |
+| [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
+| [drain-beside-cut](bugs/drain-beside-cut.md) | mended | `tests/cases/drain-beside-cut` |
+| [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
+| [end-between-daemons](bugs/end-between-daemons.md) | mended | `tests/cases/end-between-daemons` |
+| [ended-last-digit](bugs/ended-last-digit.md) | mended | named in its file |
+| [enrolled-anew-strands-job](bugs/enrolled-anew-strands-job.md) | mended | `tests/cases/enrolled-anew-strands-job` |
+| [evacuated-in-fifo-open](bugs/evacuated-in-fifo-open.md) | open | `tests/cases/evacuated-in-fifo-open` |
+| [first-step-lost](bugs/first-step-lost.md) | open | `tests/cases/first-step-lost` |
+| [flagged-write-cut-short](bugs/flagged-write-cut-short.md) | mended | `tests/cases/flagged-write-cut-short` |
+| [forks-beside-cut](bugs/forks-beside-cut.md) | open | `tests/cases/forks-beside-cut` |
+| [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | open | `tests/cases/held-dies-of-real-time` |
+| [held-takes-other-code](bugs/held-takes-other-code.md) | open | `tests/cases/held-takes-other-code` |
+| [ignored-outlives-exec](bugs/ignored-outlives-exec.md) | mended | `tests/programs/regressions/ignored-outlives-exec.c` |
+| [interrupted-direct-read](bugs/interrupted-direct-read.md) | mended | named in its file |
+| [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
+| [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
+| [locked-memory-kills](bugs/locked-memory-kills.md) | mended | `tests/cases/locked-memory-kills` |
+| [long-losses-forgotten](bugs/long-losses-forgotten.md) | mended | `tests/cases/long-losses-forgotten` |
+| [loss-hidden-by-reload](bugs/loss-hidden-by-reload.md) | mended | `tests/cases/loss-hidden-by-reload` |
+| [losses-left-out](bugs/losses-left-out.md) | mended | `tests/cases/losses-left-out` |
+| [losses-on-full-disk](bugs/losses-on-full-disk.md) | mended | `tests/cases/losses-on-full-disk` |
+| [lost-fork-reruns-job](bugs/lost-fork-reruns-job.md) | mended | `tests/cases/lost-fork-reruns-job` |
+| [low-water-cut-short](bugs/low-water-cut-short.md) | mended | `tests/cases/low-water-cut-short` |
+| [low-water-recvmsg](bugs/low-water-recvmsg.md) | open | `tests/cases/low-water-recvmsg` |
+| [machine-preloads-thread](bugs/machine-preloads-thread.md) | open | `tests/cases/machine-preloads-thread` |
+| [memory-holder-leaves](bugs/memory-holder-leaves.md) | mended | `tests/cases/memory-holder-leaves` |
+| [memory-holder-unsearched](bugs/memory-holder-unsearched.md) | open | `tests/cases/memory-holder-unsearched` |
+| [memory-reached-unseen](bugs/memory-reached-unseen.md) | open | `tests/cases/memory-reached-unseen` |
+| [mergeable-hangs-move](bugs/mergeable-hangs-move.md) | mended | `tests/cases/mergeable-hangs-move` |
+| [metrics-miss-users](bugs/metrics-miss-users.md) | mended | `tests/cases/metrics-miss-users` |
+| [moved-cuts-linger](bugs/moved-cuts-linger.md) | mended | `tests/cases/moved-cuts-linger` |
+| [moved-in-fifo-open](bugs/moved-in-fifo-open.md) | mended | `tests/cases/moved-in-fifo-open` |
+| [moved-loses-message](bugs/moved-loses-message.md) | mended | `tests/cases/moved-loses-message` |
+| [moved-read-skips-call](bugs/moved-read-skips-call.md) | mended | named in its file |
+| [moved-state-ends-job](bugs/moved-state-ends-job.md) | mended | `tests/cases/moved-state-ends-job` |
+| [name-twice-after-restore](bugs/name-twice-after-restore.md) | open | `tests/cases/name-twice-after-restore` |
+| [needless-return-kills](bugs/needless-return-kills.md) | open | `tests/cases/needless-return-kills` |
+| [nested-site-defaults](bugs/nested-site-defaults.md) | mended | `tests/cases/nested-site-defaults` |
+| [nested-without-environment](bugs/nested-without-environment.md) | open | `tests/cases/nested-without-environment` |
+| [noexec-map-kills](bugs/noexec-map-kills.md) | mended | `tests/cases/noexec-map-kills` |
+| [one-use-handler-at-image](bugs/one-use-handler-at-image.md) | mended | `tests/cases/one-use-handler-at-image` |
+| [own-sigio-late](bugs/own-sigio-late.md) | mended | `tests/cases/own-sigio-late` |
+| [owner-without-daemon](bugs/owner-without-daemon.md) | mended | `tests/cases/owner-without-daemon` |
+| [pinned-by-sibling](bugs/pinned-by-sibling.md) | open | `tests/cases/pinned-by-sibling` |
+| [populated-map-changes](bugs/populated-map-changes.md) | mended | `tests/cases/populated-map-changes` |
+| [populated-map-kills](bugs/populated-map-kills.md) | mended | `tests/cases/populated-map-kills` |
+| [preload-lost-in-upgrade](bugs/preload-lost-in-upgrade.md) | mended | none; checked by hand |
+| [random-under-timer](bugs/random-under-timer.md) | mended | `tests/cases/random-under-timer` |
+| [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
+| [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
+| [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
+| [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
+| [reload-of-comment-fails](bugs/reload-of-comment-fails.md) | mended | `tests/cases/reload-of-comment-fails` |
+| [reload-wakes-guests](bugs/reload-wakes-guests.md) | mended | `tests/cases/reload-wakes-guests` |
+| [reload-while-disk-full](bugs/reload-while-disk-full.md) | open | `tests/cases/reload-while-disk-full` |
+| [removed-folder-lives](bugs/removed-folder-lives.md) | mended | `tests/programs/regressions/removed-folder-lives.c` |
+| [renamed-input-not-replayed](bugs/renamed-input-not-replayed.md) | mended | `tests/cases/renamed-input-not-replayed` |
+| [restore-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/restore-revives-token` |
+| [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
+| [revoke-hits-old-key](bugs/revoke-hits-old-key.md) | mended | `tests/cases/revoke-hits-old-key` |
+| [revoked-still-missed](bugs/revoked-still-missed.md) | mended | `tests/cases/revoked-still-missed` |
+| [rewound-after-rename](bugs/rewound-after-rename.md) | mended | `tests/cases/rewound-after-rename` |
+| [rewound-after-seek](bugs/rewound-after-seek.md) | mended | `tests/cases/rewound-after-seek` |
+| [rewound-other-link](bugs/rewound-other-link.md) | mended | `tests/cases/rewound-other-link` |
+| [rewound-other-mapping](bugs/rewound-other-mapping.md) | mended | `tests/cases/rewound-other-mapping` |
+| [rewound-other-status](bugs/rewound-other-status.md) | open | `tests/cases/rewound-other-status` |
+| [rewound-own-write](bugs/rewound-own-write.md) | mended | `tests/cases/rewound-own-write` |
+| [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
+| [settings-misread](bugs/settings-misread.md) | mended | `tests/cases/settings-misread` |
+| [settings-out-of-reach](bugs/settings-out-of-reach.md) | mended | `tests/cases/settings-out-of-reach` |
+| [shared-advice-stays](bugs/shared-advice-stays.md) | mended | `tests/cases/shared-advice-stays` |
+| [shared-folder-loses-files](bugs/shared-folder-loses-files.md) | mended | `tests/cases/shared-folder-loses-files` |
+| [shared-pages-not-resident](bugs/shared-pages-not-resident.md) | open | `tests/cases/shared-pages-not-resident` |
+| [shared-sleep-ends-early](bugs/shared-sleep-ends-early.md) | mended | `tests/cases/shared-sleep-ends-early` |
+| [shutdown-beside-cut](bugs/shutdown-beside-cut.md) | mended | `tests/cases/shutdown-beside-cut` |
+| [shutdown-gives-up-early](bugs/shutdown-gives-up-early.md) | mended | `tests/cases/shutdown-gives-up-early` |
+| [shutdown-misses-room](bugs/shutdown-misses-room.md) | mended | `tests/cases/slow/shutdown-misses-room` |
+| [shutdown-without-home-daemon](bugs/shutdown-without-home-daemon.md) | mended | `tests/cases/shutdown-without-home-daemon` |
+| [shutdowns-together](bugs/shutdowns-together.md) | mended | `tests/cases/shutdowns-together` |
+| [site-read-only-wins](bugs/site-read-only-wins.md) | mended | `tests/cases/site-read-only-wins` |
+| [stays-on-disk-without-daemon](bugs/stays-on-disk-without-daemon.md) | mended | `tests/cases/stays-on-disk-without-daemon` |
+| [thread-reads-uncounted](bugs/thread-reads-uncounted.md) | open | `tests/cases/thread-reads-uncounted` |
+| [unfinished-on-full-disk](bugs/unfinished-on-full-disk.md) | mended | `tests/cases/unfinished-on-full-disk` |
+| [unreachable-relay](bugs/unreachable-relay.md) | mended | `tests/cases/unreachable-relay` |
+| [unrewound-same-input](bugs/unrewound-same-input.md) | mended | `tests/cases/unrewound-same-input` |
+| [vectored-write-in-pieces](bugs/vectored-write-in-pieces.md) | mended | `tests/cases/vectored-write-in-pieces` |
+| [vfork-first-outlives-term](bugs/vfork-first-outlives-term.md) | open | `tests/cases/vfork-first-outlives-term` |
+| [vfork-outruns-cpu-limit](bugs/vfork-outruns-cpu-limit.md) | mended | `tests/cases/vfork-outruns-cpu-limit` |
+| [vfork-parent-outlives-term](bugs/vfork-parent-outlives-term.md) | mended | `tests/cases/vfork-parent-outlives-term` |
+| [waiting-thread-gets-no-image](bugs/waiting-thread-gets-no-image.md) | open | `tests/cases/waiting-thread-gets-no-image` |
+| [waiting-thread-pins](bugs/waiting-thread-pins.md) | open | `tests/cases/waiting-thread-pins` |
+| [waiting-thread-stalls-job](bugs/waiting-thread-stalls-job.md) | mended | `tests/cases/waiting-thread-stalls-job` |
+| [wake-overtakes-signal](bugs/wake-overtakes-signal.md) | mended | `tests/cases/wake-overtakes-signal` |
+| [writev-sends-changed-vector](bugs/writev-sends-changed-vector.md) | mended | `tests/cases/writev-sends-changed-vector` |
+
+## Known before
+| ID | what goes wrong | state | test | journal |
+|---|---|---|---|---|
+| K1 | Under `--recover`, a process with racing threads stood still, listed as recovering, 120 s after the last fault. Its fifth replay's host had been paused for 3.9 s | mended | `paused-replay-hangs` | [entry](outside-check.md) |
+| K2 | A replay under a flood of stops had not ended after 35 s; such a flood can also cost the recovery | open; no new attempt | none yet | [entry](bugs/stopped-replay.md) |
+| K3 | A racing process that cannot be rewound is replayed for up to many minutes before it ends | open; no new attempt | `printing-threads-lost` | [entry](cause-racing-threads.md) |
+| K4 | A wide joblib pool prints its result and never ends | open; no new attempt | `joblib-exit-hangs` | [entry](bugs/joblib-exit-hangs.md) |
+| K5 | A Python pool of 4,800 workers had not ended 250 s after its result. The likely cause is mended, and that size not tried again | open; no new attempt | none yet | [entry](bugs/wide-pool-exit.md) |
+| K6 | A held process that grows gets few turns or none, and whatever waits for it waits too | open; no new attempt | `largest-growers-wait` | [entry](bugs/large-growers-wait.md) |
+| K7 | A process that needs more than home grants is held for as long as siblings of over 64 MB compute | open; no new attempt | `full-beside-large-spinner` | [entry](bugs/full-beside-spinner.md) |
+| K8 | A process that must come home for a call waits long if the siblings that fill home cannot leave | open; no new attempt | none yet | [entry](bugs/no-changing-places.md) |
+| K9 | On a full home a held process runs a handler only for a repeated signal, and acts on it only once released | open; no new attempt | none yet | [entry](bugs/slow-ctrl-c.md) |
+| K10 | Ctrl-C can hang a Python pool whose workers wait for its lock; a survivor takes its next semaphore a second late | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
+| K11 | A fatal signal waits for a hung server or disk if the parent is outside the job, in another PID namespace, or a vfork parent | open; argued incurable | `hung-first-process` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
+| K12 | The same if the parent has an `io_uring` | open; argued incurable | `hung-child-ring` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
+| K13 | A return home waits for a hung server for a page that the process has already changed | open; no new attempt | `hung-server-return` | [entry](bugs/hung-server-return.md) |
+| K14 | The keeper's read of `/proc/PID` waits for a lock that a process holds while its server hangs, and the whole job with it | open; no new attempt | none yet | [entry](bugs/look-memory-hangs.md) |
+| K15 | A snapshot's closes wait for a hung FUSE server, and so do the forks that are about to leave | open; no new attempt | none yet | [entry](families.md) |
+| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | open; no new attempt | none yet | [entry](bugs/stalled-home-disk.md) |
+| K17 | A runner waits for its host's disk through a page fault | open; no new attempt | none yet | [entry](bugs/host-disk-stall.md) |
+| K18 | A hung disk under `/etc/roam` lets no job begin | open; no new attempt | `hung-identity-at-start` | [entry](daemon-limits.md) |
+| K19 | Under `--on` or `--shuffle` a new program waits 15 s if home's daemon is killed while it asks for room. So can a recovery | open; no new attempt | `start-waits-for-daemon` | [entry](outside-check.md) |
+| K20 | If every other node goes down at once, home takes that for its own outage and replays nothing for `outage_seconds` | open; no new attempt | `all-hosts-crash` | [entry](rejoining.md) |
+| K21 | While a crashed home stays down, its frozen bodies stay on hosts for 16 hours and delay an upgrade | open; no new attempt | none yet | [entry](rejoining.md) |
+| K22 | On an overloaded host with some fifty jobs the daemon answers nothing for 10 s, and a move fails | open; no new attempt | none yet | [entry](bugs/cut-source-set-up.md) |
+| K23 | An owner who takes memory faster than the disk writes gets guests killed, on a host without swap | open; argued incurable | `fast-owner` | [entry](cause-owner-outruns-disk.md) |
+| K24 | A guest dies for any owner who fills a host whose disk is full, whose cache and state are on tmpfs, or whose overcommit is strict | open; no new attempt | `owner-beside-full-disk` | [entry](bugs/strict-overcommit.md) |
+| K25 | Several jobs of one user that grow faster than the daemon reacts get another of his guests killed | open; no new attempt | none yet | [entry](memory.md) |
+| K26 | Several jobs' calls of over 16 MB at one moment, or a replay, fill a host, and a guest is killed | open; no new attempt | none yet | [entry](bugs/big-call-kills.md) |
+| K27 | Guests grow into the room of a template or an image that is on its way, and one is killed | open; no new attempt | none yet | [entry](bugs/crowded-arrival.md) |
+| K28 | A host of 1 GB ran out of memory in 1 of 240 simulated storms. Not looked into | open; no new attempt | none yet | [entry](cause-stuck-moves.md) |
+| K29 | Memory that is filled inside a call (reads under 16 MB, `mlock`, `MADV_POPULATE_WRITE`, tmpfs) is not braked, and can fill home. Nor is any without BPF, after a set-uid program or with SIGCONT pending | open; no new attempt | `filled-inside-call` | [entry](cause-unbraked-growth.md) |
+| K30 | Three jobs that grow at once beside late keepers fill their home | open; no new attempt | none yet | [entry](cause-unbraked-growth.md) |
+| K31 | Jobs that have filled their home wait a minute for each other, and then the kernel may kill a process | open; no new attempt | none yet | [entry](bugs/packed-home-kills.md) |
+| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | open; no new attempt | `ordered-return-kills` | [entry](bugs/grown-in-return.md) |
+| K33 | A process whose call works only at home comes there whatever its size | open; no new attempt | `needed-home-too-small` | [entry](cause-signal-storm-away.md) |
+| K34 | A guest's stores and small reads fill home with shared memory unseen | open; no new attempt | `shared-reads-fill-home` | [entry](bugs/shared-growth-kills.md) |
+| K35 | Blocked writes of up to 2 MB, `sendmsg`, and writes to a terminal keep whole copies at home | open; no new attempt | `blocked-messages-fill-home` | [entry](bugs/blocked-writes-fill-home.md) |
+| K36 | The keeper's memory has no limit for a whole job: 64 MB for each process that is moved in a read | open; no new attempt | none yet | [entry](bugs/big-reads.md) |
+| K37 | A hard limit on memory that is lowered from outside ends a guest by SIGPWR, if root lacks `CAP_SYS_RESOURCE` | open; argued incurable | `limited-from-shell` | [entry](cause-limits-of-two-kernels.md) |
+| K38 | So does a hard limit on descriptors at or below a number that the host has just given | open; no new attempt | none yet | [entry](cause-opens-seen-from-outside.md) |
+| K39 | A guest can pass home's `max_map_count` or strict overcommit, and then cannot come back | open; no new attempt | none yet | [entry](cause-limits-of-two-kernels.md) |
+| K40 | A held process dies of a signal that it would natively have handled, if it needs over 100 ms of CPU time to set the handler, first sleeps or reads a pipe or a new file, or the signal is a real-time one | open; no new attempt | `held-sleeper-dies` | [entry](cause-debt-by-the-clock.md) |
+| K41 | A child's exit signal can end or stop its own job's keeper | open; no new attempt | none yet | [entry](bugs/exit-signal.md) |
+| K42 | When a node's address changes, the processes on it or away from it are lost | open; no new attempt | `address-change-kills` | [entry](desktops.md) |
+| K43 | A home that is suspended for over 10 minutes loses its guests, without `--recover` | open; no new attempt | none yet | [entry](desktops.md) |
+| K44 | Under `--recover` a starved runner digests a large call in one go, and could be taken for silent | open; no new attempt | none yet | [entry](cause-large-calls-copied-whole.md) |
+| K45 | A store from outside the job shows only once its writer has closed the file: on overlayfs, under `/usr`, without BPF, or in a large file on tmpfs | open; no new attempt | none: two tries on overlayfs did not show it | [entry](cause-changes-without-events.md) |
+| K46 | Changed pages outlive a truncation that has been undone, on a server or after an `mprotect` away | open; no new attempt | none yet | [entry](cause-changes-without-events.md) |
+| K47 | A library on a server that is rewritten in place shows old bytes for 250 ms more; so does data if the server takes over a second, or on FUSE without `allow_other` | open; no new attempt | none yet | [entry](cause-changes-without-events.md) |
+| K48 | A private mapping misses `FUSE_NOTIFY_STORE`; so does any read if the daemon bears a trusted name | open; no new attempt | `server-store-in-private-map` | [entry](cause-stores-by-fuse-daemons.md) |
+| K49 | A guest misses a change that it has just been told of, if the teller saw it before the changing call returned | open; no new attempt | none yet | [entry](file-cache.md) |
+| K50 | `stat` on a host lacks what inotify does not report: a time of access set by `mmap`, blocks after writing back, `chattr` | open; no new attempt | none yet | [entry](leased-view.md) |
+| K51 | `/proc/PID/fd` lacks a guest's newest file, and `maps` its newest mapping, to a reader outside the job | open; no new attempt | `newest-mapping-unseen` | [entry](cause-opens-seen-from-outside.md) |
+| K52 | `lsof` and `fdinfo` show an old position; an outsider's `pidfd_getfd` does not share it | open; no new attempt | `old-position-shown` | [entry](file-cache.md) |
+| K53 | A read changes its buffer past the count that it returns, in a race with another read or a truncation | mended | `read-past-count` | [entry](file-cache.md) |
+| K54 | Two sockets of roam's show in the deputy for a moment, if a deferred open's name has changed | open; no new attempt | none yet | [entry](cause-opens-seen-from-outside.md) |
+| K55 | An untold guest reads old bytes or status for a trip, 250 ms after a mount, and 5 s in a cut; for 0.15 s on NFS under `--look-ahead` | open; no new attempt | `old-bytes-in-cut` | [entry](file-cache.md) |
+| K56 | A file system cannot be unmounted for 20 s after the last guest; watchers see the keeper's opens and reads | open; no new attempt | `cache-blocks-unmount` | [entry](file-cache.md) |
+| K57 | A direct read at a file's end does not fill the rest of its last block as natively | open; no new attempt | none yet | [entry](call-table.md) |
+| K58 | A threaded process that has just been held gets a queued signal, or its value, that was sent while it ignored that signal (P19) | mended | `held-gets-old-value` | [entry](outside-check.md) |
+| K59 | A held process runs and writes for up to 0.9 s of CPU time after a fatal signal, and can act on names, folders, `/proc`, shared memory or clocks that are newer (B6) | open; no new attempt | `held-writes-after-signal` | [entry](cause-news-while-catching-up.md) |
+| K60 | After a bare SIGCONT a closed descriptor is looked up again, a `recvmmsg` message is short, a registered timeout starts again, and a FUSE read or write is interrupted | open; no new attempt | `sigcont-shortens-message` | [entry](cause-bare-sigcont.md) |
+| K61 | A FUSE server hears of a bare SIGCONT during a close | open; argued incurable | none yet | [entry](cause-bare-sigcont.md) |
+| K62 | A FUSE server is told to give up a close, an `fsync` or a `mkdir`: at exit, in a thread's exec, or if mounted after the job began | open; no new attempt | none yet | [entry](bugs/interruptible-exec.md) |
+| K63 | After a move a blocked call looks up again a closed descriptor of 1024 or more; so does a wait for a file's lock | open; no new attempt | `high-descriptor-closed` | [entry](cause-vain-wakes.md) |
+| K64 | A signalfd finds an ignored signal that is not blocked, which can also cut a wait | open; no new attempt | `signalfd-finds-ignored` | [entry](cause-bare-sigcont.md) |
+| K65 | An ignored but blocked signal never cuts another thread's call short, as natively it does | open; no new attempt | `blocked-ignored-cuts-nothing` | [entry](attacks-on-the-causes.md) |
+| K66 | A second signal for a shielded thread is discarded along with a stale ignored one | open; no new attempt | none yet | [entry](attacks-on-the-causes.md) |
+| K67 | A resumed timed wait borrows 64 bytes below the red zone | open; no new attempt | none yet | [entry](bugs/borrowed-stack.md) |
+| K68 | `SO_RCVTIMEO` and `VTIME` can last twice as long after a move; `epoll_wait` and `sigtimedwait` give no EINTR after a stop | open; no new attempt | `stop-without-eintr`, `timeout-doubled-by-move` | [entry](cause-vain-wakes.md) |
+| K69 | A job that has never been held or spread can see the state `t`; a sleeper can show `R` | open; no new attempt | `traced-state-shown` | [entry](cause-states-and-queues.md) |
+| K70 | An `EPOLLEXCLUSIVE` event wakes a second waiter during a move | open; no new attempt | none yet | [entry](cause-states-and-queues.md) |
+| K71 | A signal for one thread goes to the first: without BPF, by `sigqueue` to a stopped thread, or after a signalfd took one | open; no new attempt | none yet | [entry](cause-unseen-senders.md) |
+| K72 | Before Linux 6.13, without BPF, or once the first thread has exited, threads run on for 100 µs after a fatal signal | open; no new attempt | none yet | [entry](cause-unseen-senders.md) |
+| K73 | A guest takes a semaphore, or sees a store, before it handles an earlier SIGINT | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
+| K74 | A few writes that the keeper makes can follow another process's `kill` | open; no new attempt | `writes-after-kill` | [entry](direct-writes.md) |
+| K75 | A SIGCONT at the brake's page fault names the keeper as its sender, or is lost | open; no new attempt | none yet | [entry](cause-unbraked-growth.md) |
+| K76 | A guest that is larger than its home sees only two signals of a storm for each call or 20 ms | open; no new attempt | none yet | [entry](cause-signal-storm-away.md) |
+| K77 | A process that is killed for a hung server shows SIGKILL in `/proc/PID/stat`, a pidfd, a 32-bit wait, a later ring and to a subreaper, 4 s late | open; no new attempt | none yet | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
+| K78 | A pidfd is readable before a wait succeeds, for a parent inside the job | open; no new attempt | none yet | [entry](cause-zombies-through-the-tracer.md) |
+| K79 | The same for a parent outside the job | open; argued incurable | none yet | [entry](cause-zombies-through-the-tracer.md) |
+| K80 | A child that is killed while its host is silent is reported without its last CPU time | open; argued incurable | `silent-host-time` | [entry](cause-time-that-home-lacks.md) |
+| K81 | `/proc/PID/stat` through a polled ring lacks time used away | open; argued incurable | `polled-ring-time` | [entry](cause-rings-read-unseen.md) |
+| K82 | So do linked, flagged or registered reads, a signalfd's SIGCHLD through a ring, and an inherited signalfd | open; no new attempt | none yet | [entry](cause-rings-read-unseen.md) |
+| K83 | A CPU timer does not count the time that moves take | open; no new attempt | `timer-misses-moves` | [entry](cause-late-timer-signals.md) |
+| K84 | Outside the job `ps`, `top`, `time` and profilers show a guest asleep, without memory or CPU time; `/proc/PID/mem` and `io` miss it (B7) | open; no new attempt | `guest-looks-idle` | [entry](self-views.md) |
+| K85 | An `mremap` over two neighbours works where natively it fails; one that natively works can fail near a limit or with an unstoppable thread | open; no new attempt | `neighbours-joined-by-move` | [entry](cause-seams.md) |
+| K86 | An inherited `/proc/PID/mem` misses a guest's memory, and a write through it is lost, if the holder is an orphan or a distant descendant | mended | `orphan-writes-memory` | [entry](cause-portals-given-away.md) |
+| K87 | A limit that is set from outside reaches a guest up to 2 s late | open; no new attempt | `limit-comes-late` | [entry](cause-limits-of-two-kernels.md) |
+| K88 | A body meets `max_map_count` sooner; `madvise` can give EAGAIN, and a stack find no room, for a host's limits | open; no new attempt | none yet | [entry](host-limits.md) |
+| K89 | A vfork child born away with its own filter leaves `SS_DISABLE` | open; no new attempt | none yet | [entry](cause-stored-stack-flags.md) |
+| K90 | During a replay `/proc/PID` shows the deputy's memory; on the disk, `maps` shows a file | open; no new attempt | none yet | [entry](recovery.md) |
+| K91 | Spare threads can get a process outside the job refused a fork | open; no new attempt | none yet | [entry](cause-roams-own-children.md) |
+| K92 | Work that a timer ends gets less far in a slowed replay | open; no new attempt | none yet | [entry](cause-unseen-wake.md) |
+| K93 | A rewinding does not notice a process that reached into its pipes through `/proc` | open; no new attempt | none yet | [entry](cause-racing-threads.md) |
+| K94 | A program that asks with a `cpu_set_t` finds 1,024 CPUs; `/proc/PID/fd` shows a memfd; a kept `status` shows the real affinity | open; no new attempt | `cpu-list-in-memory` | [entry](cause-cpu-lists-by-name.md) |
+| K95 | Open MPI fails about one replay in twenty that includes its start | open; no new attempt | `replay-lock-order` | [entry](bugs/replay-lock-order.md) |
+| K96 | Racing threads are lost if the host fails between an effect and the next image; Go rarely recovers after a child or a Unix socket | open; no new attempt | `printing-threads-lost` | [entry](cause-racing-threads.md) |
+| K97 | Leftover bytes in padding or an output buffer differ in the replay | open; no new attempt | none yet | [entry](bugs/replay-stale-output.md) |
+| K98 | Threads that poll by the cycle counter, or a static OpenBLAS, cost the recovery | open; no new attempt | none yet | [entry](bugs/replay-numpy-threads.md) |
+| K99 | A replay fails if a mapped file on NFS or FUSE has been made unreadable | open; no new attempt | none yet | [entry](cause-replay-after-chmod.md) |
+| K100 | An outage of one or two hosts, one past `outage_seconds`, or a host with a new address costs the work since the image, though the body lives | open; no new attempt | `one-host-cut-redoes-work` | [entry](rejoining.md) |
+| K101 | A job whose logs cannot be written fills its hosts' disks with early images | open; no new attempt | none yet | [entry](bugs/log-unwritten.md) |
+| K102 | Lines typed ahead are lost if the kernel refuses `TIOCSTI`, or the job was stopped or edited them | open; argued incurable | `refused-type-ahead` | [entry](cause-relayed-terminal.md) |
+| K103 | The writer of a shared input pipe cannot open `/dev/stdout` again | open; no new attempt | `shared-pipe-reopened` | [entry](bugs/shared-pipe-reopened.md) |
+| K104 | A shell in a pipeline has no job control; a background read is stopped 200 ms late; a threaded one gets EINTR for setting modes | open; no new attempt | none yet | [entry](bugs/confined-job-control.md) |
+| K105 | Through a pipe to `tee` a confined job can have the emulator type into the user's shell | open; argued incurable | `piped-question` | [entry](cause-relayed-terminal.md) |
+| K106 | Its modes outlast a stop by 20 ms; without `IUTF8` the byte 0x9a makes an 8-bit emulator answer | open; no new attempt | none yet | [entry](cause-relayed-terminal.md) |
+| K107 | A link that the user makes in a subfolder after the start can be reached under any name that the job chooses | open; no new attempt | `late-link-renamed` | [entry](cause-planted-links.md) |
+| K108 | It has the network and home's loopback, reads typed keys, and can lower its user's other processes' priority (S8) | open; no new attempt | `confined-renices` | [entry](confinement.md) |
+| K109 | Without `--confine`, root on any host acts as the user at home (stated, and the default) | the stated boundary of trust | none yet | [entry](security.md) |
+| K110 | A user's guests are lifted for up to 11.6 s, where 8 are promised | open; no new attempt | none yet | [entry](bugs/blocked-runner.md) |
+| K111 | A guest that takes over the stub can refuse to stop, read all its job's cache in spite of Landlock, and map a sibling's file on the disk | open; no new attempt | none yet | [entry](security.md) |
+| K112 | Subordinate IDs from a directory server, and each of a person's accounts, have shares of their own | open; no new attempt | none yet | [entry](daemon-limits.md) |
+| K113 | A user can take the metrics' port, or a node's port of 1024 or more, while the unit is stopped | open; no new attempt | none yet | [entry](daemon-limits.md) |
+| K114 | Floods from over 256 addresses, from local users or from low ports cost a host its core; without TCP Fast Open a flooded host is hardly reached | open; no new attempt | none yet | [entry](daemon-limits.md) |
+| K115 | Before Linux 6.16 a lingering socket stalls a daemon in its reload | open; no new attempt | none yet | [entry](bugs/lingering-socket.md) |
+| K116 | A member can forge gossip, take every reservation, or fill a keeper's memory | open; no new attempt | none yet | [entry](security.md) |
+| K117 | Only a runner's calls are paced, not its moves and hashing | open; no new attempt | none yet | [entry](daemon-limits.md) |
+| K118 | A threaded or away parent with many lost children sees them late on a machine that is short of CPU time. Storms failed by up to 8.3 s; the cure proves no bound | open; no new attempt | none yet | [entry](cause-turns-before-a-parent.md) |
+| K119 | A large parent that is recalled for a changed file is frozen for the whole copy | open; no new attempt | `recalled-large-writer` | [entry](bugs/recalled-writer.md) |
+| K120 | Parents that wake for lost children on a full home are held again | open; no new attempt | none yet | [entry](bugs/hungry-parents.md) |
+| K121 | A guest on the disk gets only so far with a handler or a lost child | open; no new attempt | none yet | [entry](bugs/parent-on-disk.md) |
+| K122 | Queued signals back up for seconds in a crowd under `--on` or `--shuffle` | open; no new attempt | `queued-in-crowd` | [entry](bugs/queued-in-crowd.md) |
+| K123 | Large calls from two slow hosts delay a third's calls and handlers | open; no new attempt | `slow-neighbours-no-room` | [entry](bugs/two-slow-neighbours.md) |
+| K124 | A process that cannot be copied while it runs is frozen for a whole move; a large parent for 4 s at its second fork | open; no new attempt | none yet | [entry](prompt-signals.md) |
+| K125 | A guest that leaves a busy owner gets almost no CPU time for handlers; one that uses `sigwait` is not sped up | open; no new attempt | none yet | [entry](prompt-signals.md) |
+| K126 | On a flooded link a guest may run nothing but handlers; under saturation signals took 22.7 s | open; no new attempt | none yet | [entry](long-checks.md) |
+| K127 | On a crowded home with a fraction of a core a move takes a minute to begin, and signals wait. Cause unknown | open; no new attempt | none yet |  |
+| K128 | A move to a host with a slow link is not called off: 18 of 240 simulated storms | open; no new attempt | `work_never_waits_behind_a_slow_move` | [entry](cause-stuck-moves.md) |
+| K129 | A job that appends 1,000 times a CPU second kept 25 cores of 500 machines. Cause unknown | open; no new attempt | none yet | [entry](night-on-machines.md) |
+| K130 | Newborns fill some hosts twice and leave others empty; a job's last processes stay on a slow host | open; no new attempt | none yet | [entry](five-hundred-cores.md) |
+| K131 | One home took 96 s to fill 1,000 nodes; a night on 300 broke promises 4 and 5. The machine was overloaded | open; no new attempt | none yet | [entry](earlier-benchmarks.md) |
+| K132 | Guests on another job's home are nearly starved | open; no new attempt | none yet | [entry](bugs/starved-on-a-home.md) |
+| K133 | A granted core that is half idle runs no other job | open; no new attempt | none yet | [entry](bugs/granted-core-idle.md) |
+| K134 | A family that has been on the disk no longer fits, and takes turns; a spinner makes way after five minutes | open; no new attempt | `family-on-disk` | [entry](bugs/family-on-disk.md) |
+| K135 | Chatty workers are sent away, and the job is slower than at home alone | open; no new attempt | `callers-slower` | [entry](futile-guests.md) |
+| K136 | Processes that share memory (SQLite, `mpirun`) take 1.7 times as long once some leave | open; no new attempt | none yet | [entry](shared-memory.md) |
+| K137 | A process with more threads than any host has cores changes hosts every 20 s | open; no new attempt | `wide-process-wanders` | [entry](placement.md) |
+| K138 | An owner's memory was free only after 149 s, where the aim is 60 | open; no new attempt | none yet | [entry](night-on-machines.md) |
+| K139 | A body that home has given up can run for up to 10 s after its host's pause (B1) | open; no new attempt | `lost-body-runs-on` | [entry](leases.md) |
+| K140 | After home's suspend a host's clocks are up to a lease ahead (B8) | open; no new attempt | none yet | [entry](clock.md) |
+| K141 | A job passes `--max-cores` for a moment; a `manual` node ignores it | open; no new attempt | `manual-ignores-max-cores` | [entry](placement.md) |
+| K142 | The list of unfinished processes trails by 2 s, by 30 s after a power cut, and while no daemon runs | open; no new attempt | `newest-not-listed` | [entry](unfinished-processes.md) |
+| K143 | After a power cut a job has no timeline and old counts | open; no new attempt | `power-cut-timeline` | [entry](bugs/power-cut-status.md) |
+| K144 | `roam why --job` sees one second and first threads only | open; no new attempt | none yet | [entry](what-limits-a-job.md) |
+| K145 | Running jobs' files do not count against the 256 MB; metrics miss CPU time while no daemon runs | open; no new attempt | none yet | [entry](job-records.md) |
+| K146 | Until a user's name is looked up, his job counts as another user's; a host holds unmapped files against his share | open; no new attempt | none yet | [entry](daemon-limits.md) |
+| K147 | A cluster with an old authority shows root only the command lines of hosted jobs | open; no new attempt | none yet | [entry](enrolment.md) |
+| K148 | Two tests of `placement::disk` each once found no body | open; no new attempt | none yet | [entry](bugs/no-body-on-disk.md) |
+| K149 | `crash-floods-link` failed 1 of 7: one host worked for 54% of the time | open; no new attempt | none yet | [entry](tracing-threads.md) |
+| K150 | `precopy::no_change_to_memory_is_missed` failed once. Causes were mended, but it is not known that the test met one of them | open; no new attempt | none yet | [entry](pre-copy.md) |
+| K151 | `threads-fork-after-kill` failed 1 of 80; which race its repair closed is not known | open; no new attempt | none yet | [entry](cause-zombies-through-the-tracer.md) |
+| K152 | `unfinished_messages` and `hot_calls` failed once, and `closed-in-accept` 1 of 84; each was repaired by reading alone | open; no new attempt | none yet | [entry](tracing-threads.md) |
+| K153 | `home-filled-at-once` is rarer, and not mended | open; no new attempt | none yet | [entry](bugs/trusted-allocation-kills.md) |
+| K154 | `processes_that_would_fill_their_home_at_once_take_turns` failed once with the brake: all three were held half grown | open; no new attempt | none yet | [entry](cause-unbraked-growth.md) |
+| K155 | One hang of a pool after Ctrl-C was never explained | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
+| K156 | A rejoining took 7 s after an outage of 10 s; relays timed out when pieces were fetched side by side. Neither cause is known | open; no new attempt | none yet | [entry](rejoining.md) |
+| K157 | A runner was blocked once; the cause is not proved | open; no new attempt | none yet | [entry](bugs/blocked-runner.md) |
+| K158 | `thread_churn` ended once by SIGPWR under a load of 450 | open; no new attempt | none yet | [entry](bugs-found-by-faults.md) |
+| K159 | CPython's `testSendmsgDontWait`, `testSendmsgTimeout` and a `test_reset` each failed once | open; no new attempt | none yet | [entry](outside-suites.md) |
+| K160 | `replay-slow-phase` fails 1 of 8 on shared cores | open; no new attempt | none yet | [entry](bugs/replay-slow-phase.md) |
+| K161 | Some 60 guests still slept after 50 s on 500 cores | open; no new attempt | none yet | [entry](five-hundred-cores.md) |
+| K162 | The simulated storm fails at `STORMS=10`; the test has the first eight seeds | open; no new attempt | `work_never_waits_behind_a_slow_move` | [entry](cause-stuck-moves.md) |
+| K163 | Under `--recover` it excuses a loss beside another node's crash, a lingering body, a late SIGPWR, and a step that is run twice in a short cut. It allows signals 10 s | open; no new attempt | none yet | [entry](stricter-checks.md) |

@@ -1,0 +1,20 @@
+# What the fixes since b1890f55 cost
+
+`make bench BENCH="farm pool scripts imports table --runs 1 --processes 48"` ran three times for each commit, in turn, on 32 cores of an AMD EPYC that did nothing else. All six runs succeeded. Only the last part's efficiency was kept.
+
+| | b1890f55 | ae892bca |
+|---|---|---|
+| all five, with their native runs | 160, 141 and 137 s | 150, 139 and 134 s |
+| efficiency of `table` | 0.67, 0.66 and 0.60 | 0.64, 0.60 and 0.66 |
+
+That shows no difference. ae892bca has the fixes of the notes, the cache, rewinding, confinement and membership, but not those of signals, mappings and shutdowns.
+
+Single calls have become slower. These are single runs on a busy machine:
+
+| call | cost |
+|---|---|
+| an open for writing and its close at home, once the job has spread | 109 µs instead of 6.5 |
+| making and removing a file there | six times as long |
+| a guest's `mprotect` that takes writing away | six times as long |
+
+Each bug's file has its other costs, most of them reasoned and not measured.
