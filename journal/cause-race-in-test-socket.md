@@ -9,3 +9,4 @@ Linux gives that answer too. Without roam, with the client's `getsockname` delay
 ## Another, in `test_active_children`
 `cpython::test_multiprocessing_fork_b::shuffled` failed there in one of two runs. The case starts a child that sleeps for 0.1 s, and asserts that it still lives. By reading, any parent that stands still for that long fails it, as one does in a move on busy cores.
 That child now sleeps for 3 s. The assertions are as they were.
+A model that had not written that change read it, and found it sound.
