@@ -44,6 +44,10 @@ int main(int count, char **words) {
         case 'S': bad = lseek(input, 0, SEEK_SET) < 0; break;
         case 'k': bad = !access("due", F_OK) && rename("due", "saved"); break;
         case 'z': strcpy(text, !stat("input", &status) && status.st_size == 6 ? "first" : "other"); break;
+        case 'u': bad = utimensat(AT_FDCWD, "input", NULL, 0); break;
+        case 'x': bad = truncate("input", 4096); break;
+        case 'n': bad = rename("next", "input"); break;
+        case 'N': bad = rename("here/next", "here/input"); break;
         case 'c': close(input); break;
         case 'r': bad = read(input, text, 5) != 5; break;
         case 'p': bad = pread(input, text, 5, 0) != 5; break;
