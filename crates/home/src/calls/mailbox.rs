@@ -187,9 +187,10 @@ impl Mailbox {
         is_done.then(|| self.segment.words.word(self.offset() + mailbox::RESULT).load(Relaxed) as i64)
     }
 
-    /// The answer to the `Sequel::Look` of the last call.
-    pub fn found_zero(&self) -> bool {
-        self.segment.words.word(self.offset() + mailbox::LOOK).load(Relaxed) == 0
+    /// The answer to the `Sequel::Look` of the last call, if the thread got that far.
+    pub fn found_zero(&self) -> Option<bool> {
+        let answer = self.segment.words.word(self.offset() + mailbox::LOOK).load(Relaxed);
+        (answer != u64::MAX).then_some(answer == 0)
     }
 
     /// Only for a thread that is stopped, or has finished its call.

@@ -85,12 +85,12 @@ impl Outputs {
         &self.0.bytes
     }
 
-    /// The answer to a [`Sequel::Look`].
-    pub fn found_zero(&self) -> bool {
+    /// The answer to a [`Sequel::Look`], unless the deputy was stopped before it had looked.
+    pub fn found_zero(&self) -> Option<bool> {
         self.1
     }
 
-    pub fn with_look(self, found_zero: bool) -> Self {
+    pub fn with_look(self, found_zero: Option<bool>) -> Self {
         Self(self.0, found_zero)
     }
 }

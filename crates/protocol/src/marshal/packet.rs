@@ -255,7 +255,7 @@ impl Packet {
                 }
             }
         }
-        Outputs(reader.pieces, false)
+        Outputs(reader.pieces, None)
     }
 
     /// Whether [`Packet::lay_out`] succeeds wherever the memory is there.

@@ -7,7 +7,7 @@ use super::pieces::{Pieces, Span, split};
 
 /// The bytes that the kernel wrote to scratch memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outputs(pub(super) Pieces, pub(super) bool);
+pub struct Outputs(pub(super) Pieces, pub(super) Option<bool>);
 
 impl Outputs {
     /// How many bytes the kernel wrote.
@@ -59,7 +59,7 @@ impl Receipt {
             [Target { span, .. }] if bytes.len() <= span.len as usize => [Span { len: bytes.len() as u32, ..span }],
             _ => return None,
         };
-        Some(Outputs(Pieces { spans: spans.into_iter().collect(), bytes: bytes.to_vec() }, false))
+        Some(Outputs(Pieces { spans: spans.into_iter().collect(), bytes: bytes.to_vec() }, None))
     }
 
     /// What `unpack` would write, and where.

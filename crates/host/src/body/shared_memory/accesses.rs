@@ -98,8 +98,8 @@ impl Body {
             Effect::Store(range) if decoded.is_x87() => self.run_on_copy(tid, decoded, range, &[]).await?,
             Effect::Store(_) | Effect::Set(..) => Some(Registers { rip: decoded.next_rip(), ..registers }),
         };
-        if let Some(address) = awaited.filter(|_| may_ask) {
-            self.semaphores.note_waiter(tid, address, outputs.found_zero(), self.events);
+        if let Some((address, is_private)) = awaited.filter(|_| may_ask).zip(outputs.found_zero()) {
+            self.semaphores.note_waiter(tid, address, is_private, self.events);
         }
         match after {
             Some(after) => Ok(tracee.set_registers(after)?),
@@ -224,8 +224,10 @@ impl Body {
         tracee.set_registers(Registers { rip: site, ..before })?;
         let fault = loop {
             tracee.step(0)?;
+            // The first step from a seccomp stop, in which every script ends, only leaves that call.
             if let Status::Signal(_) = tracee.stop().await?
                 && let Some(fault) = self.heed(tid, tracee.signal_info()?)
+                && (fault.signal() != libc::SIGTRAP || tracee.registers()?.rip != site)
             {
                 break fault;
             }

@@ -50,7 +50,8 @@ impl Body {
 
     /// For every reply that brings no signal.
     pub(in crate::body) fn note_look(&mut self, outcome: &Outcome) {
-        self.held_lock.is_empty = matches!(outcome, Outcome::Done { outputs, .. } if outputs.found_zero());
+        self.held_lock.is_empty =
+            matches!(outcome, Outcome::Done { outputs, .. } if outputs.found_zero() == Some(true));
     }
 
     /// The thread has found this value in a semaphore, and taken one if it could.

@@ -318,6 +318,8 @@ impl Body {
                 Status::Signal(_) if self.heed(tid, tracee.signal_info()?).is_some() => {
                     return Ok(tracee.registers()?.outside_call());
                 }
+                // A thread that was parked at a seccomp stop first leaves the call that it skips.
+                Status::Syscall if tracee.registers()?.call().is_none() => {}
                 Status::Syscall => anyhow::bail!("it made a call in the middle of changing a semaphore"),
                 _ => {}
             }
