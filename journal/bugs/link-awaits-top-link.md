@@ -1,0 +1,9 @@
+# A confined job's link leads out once its user has made the link that it names
+
+**Found by** a model testing the commands.
+
+**How it showed.** For each run the user did `ln -sf ../FILE input; roam run --confine . ./job >log`. One job removed `input` and `log`, and linked `log` to `input`. The redirection of the next run emptied the next input file, outside the folder.
+
+**Cause.** `is_harmless` in `crates/os/src/confine/links.rs` accepts a link to a neighbour that does not exist. A link at the top of the folder may lead anywhere because it cannot be moved, but the job can remove it and give its name an alias.
+
+**Open.** [`link-awaits-top-link`](../../tests/cases/link-awaits-top-link) shows it.
