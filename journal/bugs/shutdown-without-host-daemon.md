@@ -1,0 +1,9 @@
+# A shutdown loses the guests of a host that has no daemon
+
+**Found by** a model checking a record against the promises.
+
+**How it showed.** A restart with a mistake in the settings left n1 without a daemon, and its guest went on. `roam drain --shutdown` then failed at once with "no daemon answers". The guest ended by SIGPWR, though its home was in reach and had room.
+
+**Cause.** Only the daemon tells runners of a shutdown (`Terms::is_shutting_down`), and `vacate` in `crates/cli/src/control.rs` gives up if its first connection fails. Under systemd the drain is the `ExecStop` of the daemon's own unit, so for a stopped unit it would not be run at all.
+
+**State.** Open. `tests/cases/shutdown-without-host-daemon` shows it, and passes with `CONTROL=1`.
