@@ -2,6 +2,8 @@
 
 Found by a model following other testers' leads.
 
-**Cause, by reading.** `answer_affinity` refuses a set without a shown CPU, and `getcpu` names home's real one.
+**Cause.** `answer_affinity` refused a set without a shown CPU, and `getcpu` names home's real one. That answer comes from the vDSO or from `rseq`, so the keeper cannot change it.
 
-**Open,** and no fix has been tried. `tests/cases/own-cpu-refused` shows it.
+**Fix.** Failing a shown CPU, `ShownCpus::set` takes those on which the thread may really run. It costs nothing.
+
+**Test.** `tests/cases/own-cpu-refused`.

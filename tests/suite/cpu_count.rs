@@ -66,8 +66,9 @@ fn a_job_that_is_confined_and_logged_counts_them_too() {
 
 #[test]
 fn libraries_have_one_thread_unless_the_user_asks_for_more() {
-    const BLAS: &str =
-        "import joblib, os\nprint(*joblib.Parallel(2)([joblib.delayed(os.getenv)('OPENBLAS_NUM_THREADS')]))";
+    const BLAS: &str = "import ctypes, joblib
+def threads(): return ctypes.CDLL('libopenblas.so.0').openblas_get_num_threads()
+print(*joblib.Parallel(2)([joblib.delayed(threads)()]))";
     let lab = Lab::with_nodes(1);
     let home = lab.node(0);
     home.install(&program("count_cpus"));

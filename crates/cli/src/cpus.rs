@@ -36,7 +36,8 @@ pub fn prepare(command: &mut Command, count: u32) {
     let asked = std::env::var(THREAD_VARIABLES[0]).ok().and_then(|list| list.split(',').next()?.parse::<u32>().ok());
     for name in THREAD_VARIABLES.into_iter().filter(|name| std::env::var_os(name).is_none_or(|value| value.is_empty()))
     {
-        command.env(name, asked.unwrap_or(1).to_string());
+        // OpenBLAS takes a zero to mean the value of the first, which a script may yet change.
+        command.env(name, if name == "OPENBLAS_NUM_THREADS" { 0 } else { asked.unwrap_or(1) }.to_string());
     }
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let wanted = (DESCRIPTORS_PER_CPU * u64::from(count)).min(maximum.unwrap_or(u64::MAX));

@@ -5,7 +5,8 @@
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::fs;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use roam_os::cgroup::format_cores;
@@ -34,8 +35,9 @@ impl ShownCpus {
         Self { count, all: (0..count.div_ceil(64) * 8).map(byte).collect(), affinities: Locked::default() }
     }
 
+    /// No more of a program's set matters.
     pub fn set_bytes(&self) -> usize {
-        self.all.len()
+        self.all.len().max(FIXED_SET_BYTES)
     }
 
     fn affinity(&self, tid: Pid) -> Arc<[u8]> {
@@ -50,14 +52,18 @@ impl ShownCpus {
             .then(|| self.affinity(tid)[..room_bytes.min(self.all.len())].to_vec())
     }
 
-    /// Returns false if the set has none of the CPUs.
+    /// Returns false if the set has none of the CPUs. Failing those it may have a real one, since `getcpu` names these.
     pub fn set(&self, tid: Pid, asked: &[u8]) -> bool {
-        let set: Arc<[u8]> = self.all.iter().enumerate().map(|(at, all)| all & asked.get(at).unwrap_or(&0)).collect();
-        let has_any = set.iter().any(|byte| *byte != 0);
-        if has_any {
+        let among = |cpus: &[u8]| {
+            let set: Arc<[u8]> = cpus.iter().enumerate().map(|(at, cpus)| cpus & asked.get(at).unwrap_or(&0)).collect();
+            set.iter().any(|byte| *byte != 0).then_some(set)
+        };
+        let Some(set) = among(&self.all).or_else(|| among(&real_cpus(tid))) else { return false };
+        // One that is beyond the words of a set could not be read back.
+        if let Some(set) = set.get(..self.all.len()).and_then(among) {
             self.affinities.borrow_mut().insert(tid, set);
         }
-        has_any
+        true
     }
 
     pub fn inherit(&self, parent: Pid, child: Pid) {
@@ -72,8 +78,38 @@ impl ShownCpus {
         self.affinities.borrow_mut().remove(&tid);
     }
 
-    pub fn is_list(path: &Path) -> bool {
+    fn is_list(path: &Path) -> bool {
         path == Path::new(CPUINFO) || LIST_NAMES.iter().any(|name| Path::new(SYSFS).join(name) == path)
+    }
+
+    /// Whether the keeper may have filled a file in the place of this one.
+    pub fn is_replaced(&self, path: &Path) -> bool {
+        Self::is_list(path) || self.topology(path).is_some()
+    }
+
+    /// For a file that tells where a CPU lies: its like for the first CPU, which exists, and its text. Each CPU is a core, and
+    /// all are in one socket.
+    pub fn topology(&self, path: &Path) -> Option<(PathBuf, String)> {
+        let (cpu, name) = path.strip_prefix(SYSFS).ok()?.to_str()?.strip_prefix("cpu")?.split_once("/topology/")?;
+        let cpu = cpu.parse().ok().filter(|number: &usize| *number < self.count && number.to_string() == cpu)?;
+        let format = |cpus: Range<usize>| match Vec::from_iter(cpus) {
+            cpus if name.ends_with("_list") => format_cores(&cpus),
+            cpus => self.format_mask(&cpus),
+        };
+        let text = match name.strip_suffix("_list").unwrap_or(name) {
+            "core_id" | "cluster_id" => cpu.to_string(),
+            "physical_package_id" | "die_id" => "0".to_owned(),
+            "thread_siblings" | "core_cpus" | "cluster_cpus" => format(cpu..cpu + 1),
+            "core_siblings" | "package_cpus" | "die_cpus" => format(0..self.count),
+            _ => return None,
+        };
+        Some((Path::new(SYSFS).join("cpu0/topology").join(name), text + "\n"))
+    }
+
+    fn format_mask(&self, cpus: &[usize]) -> String {
+        let mut words = vec![0u32; self.count.max(cpus.last().map_or(0, |last| last + 1)).div_ceil(32)];
+        cpus.iter().for_each(|cpu| words[cpu / 32] |= 1 << (cpu % 32));
+        words.iter().rev().map(|word| format!("{word:08x}")).collect::<Vec<_>>().join(",")
     }
 
     /// What the job is to find in the file, if that is not what home has there.
@@ -115,9 +151,8 @@ impl ShownCpus {
     /// Puts the thread's affinity into the text of its `/proc/TID/status`.
     pub fn amend_status(&self, tid: Pid, status: &[u8]) -> Vec<u8> {
         let set = self.affinity(tid);
-        let words = set.as_chunks().0[..self.count.div_ceil(32)].iter().rev();
-        let mask = words.map(|word| format!("{:08x}", u32::from_le_bytes(*word))).collect::<Vec<_>>().join(",");
-        let members: Vec<_> = (0..self.count).filter(|cpu| set[cpu / 8] & 1 << (cpu % 8) != 0).collect();
+        let members: Vec<_> = (0..8 * set.len()).filter(|cpu| set[cpu / 8] & 1 << (cpu % 8) != 0).collect();
+        let mask = self.format_mask(&members);
         let amend = |line: &[u8]| match line {
             _ if line.starts_with(b"Cpus_allowed:") => format!("Cpus_allowed:\t{mask}\n").into_bytes(),
             _ if line.starts_with(b"Cpus_allowed_list:") => {
@@ -127,4 +162,10 @@ impl ShownCpus {
         };
         status.split_inclusive(|byte| *byte == b'\n').flat_map(amend).collect()
     }
+}
+
+/// Those on which the thread may run.
+fn real_cpus(tid: Pid) -> [u8; FIXED_SET_BYTES] {
+    let set = rustix::thread::sched_getaffinity(rustix::process::Pid::from_raw(tid.0)).unwrap_or_default();
+    std::array::from_fn(|byte| (0..8).map(|bit| u8::from(set.is_set(8 * byte + bit)) << bit).sum())
 }

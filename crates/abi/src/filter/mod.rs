@@ -336,6 +336,8 @@ pub fn cpu_count() -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
         _ if nr == __NR_sched_getaffinity || nr == __NR_sched_setaffinity => TRACE,
         _ if nr == __NR_fstat || nr == __NR_openat2 => TRACE,
+        _ if nr == __NR_access => Decision::when(has!(1: W_OK, X_OK), ALLOW, TRACE),
+        _ if nr == __NR_faccessat || nr == __NR_faccessat2 => Decision::when(has!(2: W_OK, X_OK), ALLOW, TRACE),
         _ if nr == __NR_newfstatat => Decision::when(has!(3: AT_EMPTY_PATH), TRACE, ALLOW),
         _ if nr == __NR_statx => Decision::when(has!(2: AT_EMPTY_PATH), TRACE, ALLOW),
         _ => if_opens_to_read(nr),

@@ -2,6 +2,7 @@
 //!
 //! The keeper answers the affinity calls itself. If an open turns out to be of a file that lists CPUs, the thread closes that and makes
 //! a memfd, which the keeper fills. A call for the status of its descriptor is turned to the real file. `/proc/PID/status` has to stay current, so it is amended as it is read, like the other views.
+//! An added CPU has no folder, so a call for a file of its topology is turned to the first CPU's.
 
 use std::ffi::{CStr, OsStr};
 use std::fs::{File, Permissions};
@@ -35,14 +36,17 @@ impl Process {
     pub async fn show_cpus(&mut self, tid: Pid, registers: Registers) -> io::Result<()> {
         let job = self.job.clone();
         let Some(cpus) = &job.cpus else { return Ok(()) };
-        let args = registers.args();
         match registers.orig_rax as i64 {
             libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => {
                 self.answer_affinity(cpus, tid, registers).await
             }
-            libc::SYS_open => self.follow_open(tid, args[0]).await,
-            libc::SYS_openat | libc::SYS_openat2 => self.follow_open(tid, args[1]).await,
-            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => self.show_real_status(tid, registers).await,
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => self.follow_open(cpus, tid, registers).await,
+            libc::SYS_access | libc::SYS_faccessat | libc::SYS_faccessat2 => {
+                self.turn_to_first_cpu(cpus, tid, registers).await
+            }
+            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => {
+                self.show_real_status(cpus, tid, registers).await
+            }
             _ => Ok(()),
         }
     }
@@ -70,12 +74,24 @@ impl Process {
     }
 
     /// Only its result tells which file a path leads to.
-    async fn follow_open(&mut self, tid: Pid, address: u64) -> io::Result<()> {
-        let path = short_path(&self.thread(tid)?.tracee, address).await;
+    async fn follow_open(&mut self, cpus: &ShownCpus, tid: Pid, call: Registers) -> io::Result<()> {
+        let path = short_path(&self.thread(tid)?.tracee, call.args()[path_argument(&call)]).await;
         if path.is_some_and(|path| path.starts_with("/proc") && path.ends_with("status")) {
             self.program.views.calls_to_follow = CALLS_TO_READ;
         }
         self.thread(tid)?.at_exit.add(AtExit::Stop);
+        self.turn_to_first_cpu(cpus, tid, call).await
+    }
+
+    async fn turn_to_first_cpu(&mut self, cpus: &ShownCpus, tid: Pid, call: Registers) -> io::Result<()> {
+        let thread = self.thread(tid)?;
+        let Some((path, _)) = named_topology(cpus, &thread.tracee, &call).await else { return Ok(()) };
+        let by_path = |path| match path_argument(&call) {
+            0 => Registers { rdi: path, ..call },
+            _ => Registers { rsi: path, ..call },
+        };
+        let path = [path.as_os_str().as_bytes(), b"\0"].concat();
+        thread.at_exit.undo(Substitution::make(&thread.tracee, &path, by_path)?);
         Ok(())
     }
 
@@ -87,7 +103,11 @@ impl Process {
         let Some((path, flags)) = opened_to_read(tracee, &open) else { return Ok(()) };
         let may_hold =
             |text: &String| procfs::limits(tid.0, [libc::RLIMIT_FSIZE]).is_ok_and(|[it]| it.soft >= text.len() as u64);
-        let Some(text) = cpus.list(&path).filter(may_hold) else { return Ok(()) };
+        let text = match cpus.topology(&path) {
+            Some(opened) => Some(named_topology(cpus, tracee, &open).await.unwrap_or(opened).1),
+            None => cpus.list(&path),
+        };
+        let Some(text) = text.filter(may_hold) else { return Ok(()) };
         let name = [path.as_os_str().as_bytes(), b"\0"].concat();
         let Some(borrowed) = Substitution::make(tracee, &name, |_| open)? else { return Ok(()) };
         let call = async |nr, [first, second, fourth]: [u64; 3]| {
@@ -117,9 +137,9 @@ impl Process {
     }
 
     /// Programs such as `cp` check that the file which they have opened is the one that they had looked at.
-    async fn show_real_status(&mut self, tid: Pid, call: Registers) -> io::Result<()> {
+    async fn show_real_status(&mut self, cpus: &ShownCpus, tid: Pid, call: Registers) -> io::Result<()> {
         let thread = self.thread(tid)?;
-        let Some(path) = list_behind(&thread.tracee, call.rdi as i32) else { return Ok(()) };
+        let Some(path) = list_behind(cpus, &thread.tracee, call.rdi as i32) else { return Ok(()) };
         let is_fstat = call.orig_rax == libc::SYS_fstat as u64;
         if !is_fstat && call.rsi != 0 && short_path(&thread.tracee, call.rsi).await != Some(PathBuf::new()) {
             return Ok(());
@@ -161,13 +181,26 @@ pub async fn short_path(thread: &Tracee, address: u64) -> Option<PathBuf> {
     Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()).into())
 }
 
+/// Of a call that opens a file or asks for access to one. Any argument before it is a folder.
+fn path_argument(call: &Registers) -> usize {
+    usize::from(!matches!(call.orig_rax as i64, libc::SYS_open | libc::SYS_access))
+}
+
+/// [`ShownCpus::topology`] for the path that such a call names.
+async fn named_topology(cpus: &ShownCpus, thread: &Tracee, call: &Registers) -> Option<(PathBuf, String)> {
+    let path = short_path(thread, call.args()[path_argument(call)]).await?;
+    path.parent()?.ends_with("topology").then_some(())?;
+    let has_folder = path_argument(call) > 0 && call.rdi as i32 != libc::AT_FDCWD && path.is_relative();
+    let link = if has_folder { format!("fd/{}", call.rdi as i32) } else { "cwd".to_owned() };
+    cpus.topology(&thread.task().ok()?.read_link(&link).ok()?.join(path))
+}
+
 /// The file that a descriptor stands in for. Its name is that file's path.
-fn list_behind(thread: &Tracee, descriptor: i32) -> Option<PathBuf> {
+fn list_behind(cpus: &ShownCpus, thread: &Tracee, descriptor: i32) -> Option<PathBuf> {
     let task = thread.task().ok()?;
     let link = task.read_link(&format!("fd/{descriptor}")).ok()?;
     let path = PathBuf::from(link.to_str()?.strip_prefix("/memfd:")?.strip_suffix(" (deleted)")?);
-    (ShownCpus::is_list(&path) && task.descriptor_status(descriptor).ok()?.stx_mode & 0o777 == LIST_MODE)
-        .then_some(path)
+    (cpus.is_replaced(&path) && task.descriptor_status(descriptor).ok()?.stx_mode & 0o777 == LIST_MODE).then_some(path)
 }
 
 /// The file that a finished call has opened only to read it, and the call's flags.
