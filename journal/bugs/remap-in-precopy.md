@@ -2,6 +2,10 @@
 
 Found by a model testing the core.
 
-**Cause, by reading.** A pre-copy registers the mappings with a userfaultfd, and Linux then refuses to move several at once.
+**Cause.** A pre-copy registers the mappings with a userfaultfd, and Linux then refuses with EFAULT to move several at once.
 
-**Open,** and no fix has been tried. `tests/cases/remap-in-precopy` shows it.
+**Fix.** Keeper and runner stop at `mremap` anyway. If it takes several mappings, `Precopy::before_remap` unregisters them first.
+
+**Test.** `tests/cases/remap-in-precopy`, from home and from a host.
+
+**Cost.** Those mappings are sent again whole, even if only a part of one moves.

@@ -127,6 +127,21 @@ impl Precopy {
         Ok(Memory { blank, guards: Some(self.pagemap.try_clone()?), ..Memory::new(pages.file.try_clone()?, due) })
     }
 
+    /// For a thread that is entering `mremap`. Linux moves several mappings at once only if none is guarded. They would lose
+    /// their guards by moving anyway.
+    pub fn before_remap(&self, thread: &Tracee, [old, old_len, _, flags, ..]: [u64; 6]) -> io::Result<()> {
+        if flags as i32 & libc::MREMAP_FIXED == 0 {
+            return Ok(());
+        }
+        let taken = memory::pages(old, old_len);
+        let parts = Vec::from_iter(thread.regions()?.overlapping(taken.clone()));
+        if parts.first().is_some_and(|first| first.range.end < taken.end) {
+            // That fails for a kind of mapping that cannot be guarded.
+            parts.iter().for_each(|part| _ = self.guards.unguard(&part.range));
+        }
+        Ok(())
+    }
+
     /// When `must_throttle` should be asked next.
     pub fn due(&self) -> Instant {
         self.next_look.unwrap_or_else(Instant::now)

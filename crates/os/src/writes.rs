@@ -22,6 +22,7 @@ pub const FLAGS: u64 = libc::O_CLOEXEC as u64 | 1;
 
 const UFFDIO_API: u64 = 0xc018_aa3f;
 const UFFDIO_REGISTER: u64 = 0xc020_aa00;
+const UFFDIO_UNREGISTER: u64 = 0x8010_aa01;
 const UFFDIO_WRITEPROTECT: u64 = 0xc018_aa06;
 
 /// Dropping this takes every guard off.
@@ -49,6 +50,13 @@ impl Guards {
             perhaps_unchanged(pagemap, mapping.clone())?.iter().try_for_each(|marked| self.unmark(marked))?;
         }
         maps::scan(pagemap, mapping, Query { all: kind::WRITTEN, guards: true, ..Query::own(is_anonymous) })
+    }
+
+    /// Takes the guards off a whole mapping.
+    pub fn unguard(&self, mapping: &Range<u64>) -> io::Result<()> {
+        let range = [mapping.start, mapping.end - mapping.start];
+        // SAFETY: `range` is a whole `uffdio_range`, and the call changes no memory's contents.
+        crate::check(unsafe { libc::ioctl(self.0.as_raw_fd(), UFFDIO_UNREGISTER, &range) }.into()).map(drop)
     }
 
     fn register(&self, range: &Range<u64>) -> io::Result<()> {

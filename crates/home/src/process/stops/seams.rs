@@ -13,6 +13,9 @@ impl Process {
     /// For a thread that is entering `mremap`. Returns true if it has dealt with the thread.
     pub(super) async fn before_remap(&mut self, tid: Pid, call: Registers) -> anyhow::Result<bool> {
         let (tracee, was_captured) = (self.thread(tid)?.tracee.clone(), self.shows_own_usage && self.role.is_native());
+        if let Some(precopy) = self.transit.as_ref().and_then(|transit| transit.precopy.as_ref()) {
+            precopy.before_remap(&tracee, call.args())?;
+        }
         let may_be_precopied = self.transit.is_some();
         let in_the_way = || seams::in_the_way(&tracee, call.args(), may_be_precopied);
         if !was_captured || in_the_way().is_none() {

@@ -31,7 +31,7 @@ pub struct Departure {
     epoch: Epoch,
     image: Image,
     pages: Arc<Memory>,
-    precopy: Option<Precopy>,
+    pub(super) precopy: Option<Precopy>,
     /// Ends with the departure.
     sending: JoinSet<()>,
 }

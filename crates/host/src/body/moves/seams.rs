@@ -9,6 +9,9 @@ impl Body {
     /// For a thread that is entering `mremap`. Returns true if it has dealt with the call.
     pub async fn remap_across_seams(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<bool> {
         let tracee = self.tracee(tid)?;
+        if let Some(precopy) = self.departure.as_ref().and_then(|departure| departure.precopy.as_ref()) {
+            precopy.before_remap(&tracee, args)?;
+        }
         let in_the_way = || seams::in_the_way(&tracee, args, true);
         if in_the_way().is_none() {
             return Ok(false);
