@@ -6,6 +6,6 @@
 
 **Fix.** The mark is treated as `VMIN` is: the rest of a `read`, `readv` or `recv` waits for what is still lacking. It costs a look at the socket whenever a thread stops just after a short read of one.
 
-**What is left.** A `recvmsg` has no such rest, and still returns the shorter count. No byte is lost (`tests/cases/low-water-recvmsg`).
+`recvmsg` has [an entry of its own](low-water-recvmsg.md).
 
 **Test.** `tests/cases/low-water-cut-short`.

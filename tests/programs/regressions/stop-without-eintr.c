@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, plain use): `epoll_wait` and `sigtimedwait` give no EINTR after a stop.
 // A stop and a SIGCONT end an `epoll_wait` with EINTR.
 // $ roam run
 // $ roam run --on n1

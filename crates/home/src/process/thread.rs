@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use roam_abi::cpu::{Registers, signal_bit};
-use roam_image::interrupted::is_restart;
+use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee, gone};
@@ -265,6 +265,17 @@ impl Thread {
     pub fn forsake_call(&mut self) -> Result<(), WrongCall> {
         let forsaken = self.interrupted.map_or(Ok(()), |interrupted| interrupted.forsake(None));
         forsaken.map(|()| self.interrupted = None).inspect_err(|_| self.state = State::Parked)
+    }
+
+    /// Ends the call that a parked thread is wound back to.
+    pub fn end_call(&mut self, result: i64) -> io::Result<()> {
+        (self.interrupted, self.entry.began_ns, self.has_native_call) = (None, None, false);
+        self.tracee.set_registers(self.tracee.registers()?.after_call(result))
+    }
+
+    /// For a parked thread that job control has stopped. The program may notice that, as it natively would.
+    pub fn show_stop(&mut self) -> io::Result<()> {
+        if self.interrupted.is_some_and(|call| call.fails_at_stop) { self.end_call(EINTR) } else { Ok(()) }
     }
 
     /// For a deputy thread that may have been given a call.

@@ -40,6 +40,8 @@ pub struct Interrupted {
     pub plain: Option<PlainTransfer>,
     /// Set if it was shielded, and a SIGCONT has cut it.
     pub whole: Option<WholeCall>,
+    /// Linux does not make it again by itself, so a stop by job control ends it with EINTR.
+    pub fails_at_stop: bool,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -218,7 +220,16 @@ fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
 impl Interrupted {
     /// For a call that the thread has to enter before it takes a signal.
     pub fn unbegun(call: CallName) -> Self {
-        Self { call, deadline_ns: None, done: 0, expiry_ns: None, descriptor: None, plain: None, whole: None }
+        Self {
+            call,
+            deadline_ns: None,
+            done: 0,
+            expiry_ns: None,
+            descriptor: None,
+            plain: None,
+            whole: None,
+            fails_at_stop: false,
+        }
     }
 
     /// The note for the call that its thread is about to make.
@@ -265,6 +276,7 @@ impl Interrupted {
                 expiry_ns: expiry_ns(done),
                 descriptor,
                 plain,
+                fails_at_stop: false,
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
@@ -277,7 +289,16 @@ impl Interrupted {
                 Form::Millis | Form::Timespec | Form::PerMessage | Form::RingOptions => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { call, deadline_ns, done: 0, expiry_ns: expiry_ns(0), descriptor, plain, whole }
+            Self {
+                call,
+                deadline_ns,
+                done: 0,
+                expiry_ns: expiry_ns(0),
+                descriptor,
+                plain,
+                whole,
+                fails_at_stop: result == EINTR,
+            }
         })
     }
 

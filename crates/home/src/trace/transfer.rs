@@ -12,7 +12,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS_splice};
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
 use libc::{SYS_pwrite64, SYS_pwritev};
-use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr};
+use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
 use roam_abi::cpu::{PAGE, bytes_of, words_of};
 use roam_os::procfs::{self, Fields};
 use roam_os::sockets::low_water_mark;
@@ -307,8 +307,8 @@ impl<'a> Transfer<'a> {
         let of_socket = || {
             let is_plain =
                 self.flags() & (libc::MSG_WAITALL | libc::MSG_PEEK | libc::MSG_OOB | libc::MSG_ERRQUEUE) == 0;
-            let socket =
-                (is_plain && matches!(self.nr, SYS_read | SYS_readv | SYS_recvfrom)).then(|| self.socket())??;
+            let socket = (is_plain && matches!(self.nr, SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg))
+                .then(|| self.socket())??;
             let mark = Some(low_water_mark(socket.as_fd())).filter(|mark| *mark > 1)?;
             (sockopt::socket_type(&socket) == Ok(SocketType::STREAM) && !has_error(&socket)).then_some(mark)
         };
@@ -348,6 +348,11 @@ impl<'a> Transfer<'a> {
                 let [_, _, vectors, count] = self.thread.read_words(start).ok()?;
                 self.vectors(vectors, count)
             }
+            // Its rest is a `read`, which would drop control messages.
+            SYS_recvmsg => match self.thread.read_words(start).ok()? {
+                [_, _, vectors, count, 0] => self.vectors(vectors, count),
+                _ => None,
+            },
             _ => None,
         }
     }
@@ -370,6 +375,12 @@ impl<'a> Transfer<'a> {
                 let mut outputs = vec![Output { buffers: self.buffers().unwrap_or_default(), filled: done }];
                 if self.nr == SYS_recvfrom {
                     outputs.extend(self.outputs_of_name(self.args[4], self.args[5]));
+                } else if self.nr == SYS_recvmsg {
+                    let field = |offset: usize| self.args[1].wrapping_add(offset as u64);
+                    let [name] = self.thread.read_words(self.args[1]).unwrap_or_default();
+                    outputs.push(Output::whole(field(offset_of!(msghdr, msg_controllen)), 8));
+                    outputs.push(Output::whole(field(offset_of!(msghdr, msg_flags)), 4));
+                    outputs.extend(self.outputs_of_name(name, field(offset_of!(msghdr, msg_namelen))));
                 }
                 outputs
             }
@@ -388,7 +399,7 @@ impl<'a> Transfer<'a> {
     fn flags(self) -> i32 {
         match self.nr {
             SYS_sendto | SYS_recvfrom | SYS_sendmmsg => self.args[3] as i32,
-            SYS_sendmsg => self.args[2] as i32,
+            SYS_sendmsg | SYS_recvmsg => self.args[2] as i32,
             _ => 0,
         }
     }
@@ -425,6 +436,7 @@ impl<'a> Transfer<'a> {
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
                     && sound_socket().is_some_and(is_stream)
             }
+            SYS_recvmsg => false,
             SYS_sendmmsg => sound_socket().is_some(),
             _ => match self.file().map(kind_of) {
                 Ok(kind) if kind.is_socket() => sound_socket().is_some(),

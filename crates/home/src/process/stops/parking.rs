@@ -148,6 +148,7 @@ impl Process {
         }
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         if thread.tracee.is_job_stopped() {
+            thread.show_stop()?;
             thread.state = State::Running;
             // Only a trap can be listened at. From any other stop, get to one first.
             thread.tracee.listen().or_else(|_| thread.tracee.resume_to_trap(0))?;
@@ -164,8 +165,7 @@ impl Process {
             let Some(result) = interrupted.expire(&thread.tracee, &registers) else {
                 return self.reenter(tid, interrupted).await;
             };
-            thread.tracee.set_registers(registers.after_call(result))?;
-            (thread.interrupted, thread.entry.began_ns, thread.has_native_call) = (None, None, false);
+            thread.end_call(result)?;
         }
         thread.state = State::Running;
         if is_held && thread.slot.is_none() {
@@ -310,6 +310,7 @@ impl Process {
                 }
                 Status::GroupStop => {
                     tracee.set_mask(mask)?;
+                    thread.show_stop()?;
                     self.tell_job_control(tid)?;
                     return Ok(tracee.listen()?);
                 }
