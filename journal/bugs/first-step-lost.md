@@ -10,5 +10,8 @@ It failed 4 runs of 4. The same program is right without roam, and under roam at
 ## Cause
 By reading: `on_fault` (`host/src/body/signals.rs`) sends the process home for any SIGTRAP, to meet it again there. `settle` winds a breakpoint back, but the trap of a step comes after its instruction and does not happen again.
 
-## State
-Open. `tests/cases/first-step-lost` shows it, and is expected to fail.
+## Fix
+Only a breakpoint is met again at home. Any other trap is raised in the deputy like a fault, and the process comes home once its handler has been set up. It costs nothing.
+
+## Test
+`tests/cases/first-step-lost`.

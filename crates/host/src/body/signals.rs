@@ -165,7 +165,10 @@ impl Body {
             return Ok(tracee.set_registers(Registers { rax, rdx, rcx, rip, ..registers })?);
         }
         match info.signal() {
-            libc::SIGTRAP => self.go_home(tid, "it hit a breakpoint".to_owned(), false),
+            // Any other trap comes after its instruction, and would not come again at home.
+            libc::SIGTRAP if info.code() == libc::SI_KERNEL => {
+                self.go_home(tid, "it hit a breakpoint".to_owned(), false)
+            }
             // Natively, the file may have grown.
             libc::SIGBUS => self.go_home(tid, "it read past the end of a mapped file".to_owned(), false),
             libc::SIGSEGV if self.vdso.range.contains(&info.address()) => {

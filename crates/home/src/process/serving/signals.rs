@@ -164,6 +164,10 @@ impl Process {
             raise(&tracee, group, info, Script::default()).await?;
             let signals = self.deliver_pending(tid, Vec::new()).await?;
             self.send_signals(tid, signals)?;
+            if signal == libc::SIGTRAP {
+                // Further steps would lead through roam's own code.
+                self.recall = Some(Recall { reason: "it single-steps itself".to_owned(), native_call: None });
+            }
         } else if !may_dump_core(tid)? {
             self.fatal_signal = Some(FatalSignal(group, signal));
         } else {
