@@ -29,7 +29,7 @@ So the brake decides nothing. It only makes sure that the scheduler and the runn
 
 `MAP_POPULATE` fills memory without such faults. So the filter at home now shows a populating `mmap` of any size, which is granted like a large one. Before, only those of 2 MB or more were.
 
-**SIGSTOP discards a pending SIGCONT.** A SIGCONT makes every seized thread trap, even if it is blocked. At a trap the tracer looks for one, and the brake is off for the job for as long as that
+**SIGSTOP discards a pending SIGCONT.** The keeper's brake has since got [another signal](bugs/brake-undoes-stop.md), and these repairs are gone. A SIGCONT makes every seized thread trap, even if it is blocked. At a trap the tracer looks for one, and the brake is off for the job for as long as that
 stays pending. One that is sent during the very fault that uses up the allowance is discarded all the same. But its trap still comes, before the SIGSTOP is taken, and nothing else causes a trap that the tracer has not asked for.
 So the tracer then sends it again (`a_sigcont_that_the_brake_discards_is_sent_again`). What is left is that this one names the keeper as its sender, and that it is lost if the keeper interrupts the thread during the same fault.
 

@@ -32,7 +32,7 @@ pub const ARRAYS_MEMORY: u8 = 2;
 pub const SKIP_IF_EQUAL: u8 = 0x15;
 pub const SKIP_IF_EQUAL_REGISTER: u8 = 0x1d;
 pub const SKIP_IF_BELOW: u8 = 0xa5;
-pub const SKIP_IF_SIGNED_AT_LEAST: u8 = 0x75;
+pub const SKIP_IF_SIGNED_BELOW: u8 = 0xc5;
 pub const CALL: u8 = 0x85;
 pub const EXIT: u8 = 0x95;
 

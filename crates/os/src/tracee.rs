@@ -360,11 +360,9 @@ impl Tracee {
         self.plain(libc::PTRACE_INTERRUPT, 0)
     }
 
-    /// For each stop as it is collected: whether an interrupt could be its cause. One that has crossed the stop causes the next.
-    pub(crate) fn take_trap_asked(&self) -> bool {
-        let is_asked = self.0.is_trap_asked.replace(self.may_be_interrupted());
-        self.0.asked_trap.set(Some(is_asked));
-        is_asked
+    /// Notes whether an interrupt could be the cause of this stop. One that has crossed the stop causes the next.
+    pub(crate) fn note_stop_collected(&self) {
+        self.0.asked_trap.set(Some(self.0.is_trap_asked.replace(self.may_be_interrupted())));
     }
 
     /// Whether a stopped thread may have an interrupt waiting, which would wake the call that it is entering.

@@ -417,6 +417,7 @@ impl Tracer {
         if matches!(status, Status::Birth | Status::Exiting) {
             born_of(&tracee, status).inspect(|(child, registers)| tracee.note_birth(&self.tracee(*child), *registers));
         }
+        tracee.note_stop_collected();
         match status {
             _ if self.brake.intercept(&tracee, status) => {}
             // If it has been killed meanwhile, its end is yet to be collected.

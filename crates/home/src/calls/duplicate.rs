@@ -1,7 +1,8 @@
 //! A duplicate of one of a deputy's descriptors, on which a writer thread's write does just what the deputy's would.
 //!
 //! POSIX locks belong to a descriptor table, so closing the duplicate drops none of the program's. All else that a last
-//! close does would wait for it, so it is closed before any call that could close the descriptor.
+//! close does would wait for it, so it is closed before any call that could close the descriptor. Nor is it used
+//! once a signal has been sent that ends or stops the process, though the deputy has yet to stop for that.
 
 use super::writers::{Lane, Writer, Writers};
 use parking_lot::Mutex;
@@ -14,7 +15,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use roam_os::credentials::FileCredentials;
 use roam_os::locked::Locked;
-use roam_os::procfs;
+use roam_os::procfs::{self, Fields, Stat};
+use roam_os::sendings;
 use roam_os::task::{Task, borrow_descriptor, cached_status};
 use roam_os::writers::inspect::pipe_raises_sigio;
 use roam_protocol::Pid;
@@ -73,6 +75,9 @@ pub struct Duplicate {
     pub writer: Arc<Writer>,
     file: OwnedFd,
     is_pipe: bool,
+    process: Pid,
+    /// What `sendings::halts` said when it was opened.
+    halts: u64,
     limit_read: Mutex<Instant>,
     _counted: Arc<()>,
 }
@@ -134,7 +139,7 @@ impl WrittenDescriptors {
 }
 
 impl Duplicate {
-    fn open(all: &Duplicates, tid: Pid, descriptor: i32) -> anyhow::Result<Self> {
+    fn open(all: &Duplicates, process: Pid, tid: Pid, descriptor: i32) -> anyhow::Result<Self> {
         let own = std::process::id() as i32;
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
         ensure!((Arc::strong_count(&all.open) as u64) < most, "too many are open");
@@ -165,7 +170,16 @@ impl Duplicate {
         let identity = |status: &Statx| (status.stx_mnt_id, status.stx_ino, status.stx_mode);
         let borrowed = cached_status(&file, "")?;
         ensure!(identity(&borrowed) == identity(&status), "it was replaced");
-        Ok(Self { writer, file, is_pipe, limit_read: Instant::now().into(), _counted: all.open.clone() })
+        let halts = halts_so_far(process, tid)?;
+        Ok(Self {
+            writer,
+            file,
+            is_pipe,
+            process,
+            halts,
+            limit_read: Instant::now().into(),
+            _counted: all.open.clone(),
+        })
     }
 
     fn takes(&self, packet: &Packet) -> bool {
@@ -179,6 +193,7 @@ impl Duplicate {
         if now > *limit_read + LIMIT_LIFE {
             *limit_read = is_unlimited(tid).then_some(now)?;
         }
+        (sendings::halts(self.process.0)? == self.halts).then_some(())?;
         let written = match packet.as_write()? {
             (bytes, Some(offset)) => rustix::io::pwrite(&self.file, bytes, offset),
             // The signal may be for the writer, whose handler has to run before its call returns.
@@ -199,8 +214,8 @@ impl Duplicate {
 }
 
 impl Duplicates {
-    pub fn open(&self, tid: Pid, descriptor: i32) -> Option<Arc<Duplicate>> {
-        let opened = Duplicate::open(self, tid, descriptor);
+    pub fn open(&self, process: Pid, tid: Pid, descriptor: i32) -> Option<Arc<Duplicate>> {
+        let opened = Duplicate::open(self, process, tid, descriptor);
         opened.inspect_err(|error| tracing::trace!(%tid, descriptor, "no duplicate: {error:#}")).ok().map(Arc::new)
     }
 
@@ -215,6 +230,17 @@ impl Duplicates {
         }
         mounts.get(&mount).cloned().context("it is on no mount")
     }
+}
+
+/// The count of the signals that end or stop the process, unless the thread may have yet to act on one of them.
+fn halts_so_far(process: Pid, tid: Pid) -> anyhow::Result<u64> {
+    sendings::watch()?;
+    let halts = sendings::halts(process.0).context("signals cannot be seen as they are sent")?;
+    // In this order, since a signal that leaves its queue meanwhile has stopped its thread by the time that it is seen gone.
+    let [for_thread, for_process, blocked, _, handled] = Fields::of(tid.0, "status")?.numbers_from("SigPnd", 16);
+    let is_due = (for_thread | for_process) & !blocked & !handled != 0;
+    ensure!(!is_due && Stat::of_thread(tid.0)?.state != 't', "it has a signal to take");
+    Ok(halts)
 }
 
 /// A limit belongs to a whole process, so a writer thread cannot wear one.

@@ -37,7 +37,7 @@ const UNSAMPLED: Duration = Duration::from_millis(20);
 /// For the job's first process, while the keeper still has root's capabilities.
 pub fn fit_brake(job: &Job, root: &Tracee) {
     if job.balancer.consult(|scheduler, _| scheduler.holds_for_memory())
-        && let Err(error) = job.tracer.brake.fit(root)
+        && let Err(error) = job.tracer.brake.fit(root, roam_os::brake::QUIET_SIGNAL)
     {
         tracing::warn!(%error, "only samples keep this job from filling its home; `roam doctor` says more");
     }

@@ -4,6 +4,7 @@ use std::io;
 
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
 use roam_abi::cpu::signal_bit;
+use roam_os::brake::QUIET_SIGNAL;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 
@@ -45,8 +46,9 @@ pub fn ignored_signals(status: &Fields) -> u64 {
 }
 
 /// Those of them that can be kept blocked. A fault unblocks its signal by force, and wakes nobody else.
+/// The brake needs its own, which a child of `posix_spawn` ignores.
 pub fn hideable_signals(status: &Fields) -> u64 {
-    ignored_signals(status) & !FAULTS
+    ignored_signals(status) & !FAULTS & !signal_bit(QUIET_SIGNAL)
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +93,8 @@ impl SignalSets {
         match signal_bit(signal) {
             bit if self.handled & bit != 0 => Action::Handle,
             bit if self.ignored & bit != 0 => Action::Ignore,
+            // It is the brake's, which only stops the thread for a while.
+            bit if signal == QUIET_SIGNAL && self.pending_for_thread & bit != 0 => Action::Stop,
             _ => Action::by_default(signal),
         }
     }

@@ -118,7 +118,8 @@ impl Sandbox {
         let listener = set_up(&zygote, shown.must_fault_on(&runner.spec.node.cpu), is_logged)
             .await
             .inspect_err(|_| drop(zygote.signal_process(libc::SIGKILL)))?;
-        if let Err(error) = runner.tracer.brake.fit(&zygote) {
+        // Job control acts on deputies, so bodies can have the signal that no guest can block.
+        if let Err(error) = runner.tracer.brake.fit(&zygote, libc::SIGSTOP) {
             tracing::warn!(%error, "only the runner's looks keep these guests within their memory");
         }
         let (turn, callers, open, names, stand_in) = Default::default();

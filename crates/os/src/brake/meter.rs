@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use roam_abi::cpu::PAGE;
 
 use crate::bpf::*;
+use crate::sendings::types::KernelTypes;
 use crate::shared::SharedWords;
 
 const HUGE_PAGE: i32 = 2 << 20;
@@ -27,13 +28,14 @@ const FAULT_BEGINS: u64 = 2;
 const FAULT_IS_SERVED: u64 = 5;
 
 pub struct Meter {
+    pub signal: i32,
     memory: SharedWords,
     _events: [OwnedFd; 2],
 }
 
 impl Meter {
     /// For a thread and all that it will start. It takes root's capabilities. There is no limit at first.
-    pub fn attach(tid: i32) -> io::Result<Self> {
+    pub fn attach(tid: i32, signal: i32) -> io::Result<Self> {
         let array = File::from(new_array(MEMORY_BYTES)?);
         let memory = SharedWords::map(&array, MEMORY_BYTES as usize)?;
         memory.word(0).store(i64::MAX as u64, Relaxed);
@@ -41,10 +43,17 @@ impl Meter {
             let program = load(FOR_PERF_EVENT, &[&find_slot_and_time(&array), rest, &RETURN].concat())?;
             run_at(event, tid, &program)
         };
-        Ok(Self { _events: [run(FAULT_BEGINS, &NOTE_TIME)?, run(FAULT_IS_SERVED, &CHARGE)?], memory })
+        Ok(Self {
+            signal,
+            _events: [
+                run(FAULT_BEGINS, &NOTE_TIME)?,
+                run(FAULT_IS_SERVED, &[&CHARGE[..], &RETURN, &send(signal)?].concat())?,
+            ],
+            memory,
+        })
     }
 
-    /// Once so much more has been taken, each fault sends SIGSTOP to its own thread.
+    /// Once so much more has been taken, each fault sends the signal to its own thread.
     pub fn allow(&self, bytes: u64) {
         self.memory.word(0).store(bytes.min(i64::MAX as u64), Relaxed);
     }
@@ -70,7 +79,8 @@ fn find_slot_and_time(array: &File) -> [Instruction; 8] {
 
 const NOTE_TIME: [Instruction; 1] = [op(STORE, SLOT, RESULT, TIMES, 0)];
 
-const CHARGE: [Instruction; 10] = [
+/// Skips the return that follows if the allowance is used up.
+const CHARGE: [Instruction; 8] = [
     op(LOAD, ARGUMENT, SLOT, TIMES, 0),
     op(SUBTRACT_REGISTER, RESULT, ARGUMENT, 0, 0),
     op(SET, ARGUMENT, 0, 0, -(PAGE as i32)),
@@ -78,10 +88,26 @@ const CHARGE: [Instruction; 10] = [
     op(SET, ARGUMENT, 0, 0, -HUGE_PAGE),
     op(ADD_ATOMICALLY, MEMORY, ARGUMENT, 0, 0),
     op(LOAD, ARGUMENT, MEMORY, 0, 0),
-    op(SKIP_IF_SIGNED_AT_LEAST, ARGUMENT, 0, 2, 0),
-    op(SET, ARGUMENT, 0, 0, libc::SIGSTOP),
-    op(CALL, 0, 0, 0, SEND_SIGNAL_THREAD),
+    op(SKIP_IF_SIGNED_BELOW, ARGUMENT, 0, RETURN.len() as i16, 0),
 ];
+
+/// A signal that the thread blocks is not sent, since the program could find it pending.
+fn send(signal: i32) -> io::Result<Vec<Instruction>> {
+    let send = [op(SET, ARGUMENT, 0, 0, signal), op(CALL, 0, 0, 0, SEND_SIGNAL_THREAD)];
+    if signal == libc::SIGSTOP {
+        return Ok(send.into());
+    }
+    let [blocked] = KernelTypes::read()?.offsets("task_struct", ["blocked"])?;
+    let find_mask = [op(CALL, 0, 0, 0, GET_CURRENT_TASK), op(COPY, 3, RESULT, 0, 0), op(ADD, 3, 0, 0, blocked)];
+    let skip_if_blocked = [
+        op(SET, ARGUMENT, 0, 0, signal - 1),
+        op(LOAD, RESULT, STACK, -8, 0),
+        op(SHIFT_RIGHT_BY_REGISTER, RESULT, ARGUMENT, 0, 0),
+        op(AND, RESULT, 0, 0, 1),
+        op(SKIP_IF_EQUAL, RESULT, 0, send.len() as i16, 1),
+    ];
+    Ok([&find_mask[..], &read_word_or_return(0), &skip_if_blocked, &send].concat())
+}
 
 /// A result of 0 tells perf to record nothing.
 const RETURN: [Instruction; 2] = [op(SET, RESULT, 0, 0, 0), op(EXIT, 0, 0, 0, 0)];

@@ -1,25 +1,27 @@
 //! Stops tracees that have taken their allowance of memory, until their tracer gives them another. A tracer that is late then
 //! costs them time, and not their lives (journal/cause-unbraked-growth.md).
 //!
-//! The kernel sends SIGSTOP, which no mask blocks, to the thread that has just had a page fault in its own code. So no call is
-//! woken. The tracer swallows the signal, and whoever looks after the thread sees only a `Trap` when it is let go.
+//! The kernel sends a signal to the thread that has just had a page fault in its own code. So no call is woken. The tracer
+//! swallows the signal, and whoever looks after the thread sees only a `Trap` when it is let go.
 
 mod meter;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 
-use roam_abi::cpu::{SignalInfo, signal_bit};
+use roam_abi::cpu::SignalInfo;
 use tokio::sync::Notify;
 
 use self::meter::Meter;
 use crate::locked::Locked;
-use crate::procfs::Fields;
 use crate::tracee::{Status, Tracee};
 
 /// Those that still run when there is no room are looked at after each huge page or so.
 const LEAST_ALLOWANCE_BYTES: u64 = 2 << 20;
+
+/// The signal for processes under job control, whose pending SIGCONT a SIGSTOP would discard. The C libraries keep it for
+/// themselves, and let no program block it (journal/bugs/brake-undoes-stop.md).
+pub const QUIET_SIGNAL: i32 = 33;
 
 #[derive(Default)]
 pub struct Brake {
@@ -29,20 +31,18 @@ pub struct Brake {
     /// Those that their tracing threads are to let go on.
     released: Locked<Vec<Tracee>>,
     has_released: Notify,
-    /// Those that have a SIGCONT pending. A SIGSTOP would discard that, so nothing is braked meanwhile.
-    continued: Locked<BTreeMap<i32, Tracee>>,
 }
 
 impl Brake {
     /// For the first tracee, before it has a thread or a child. It takes root's capabilities, and replaces an earlier fit.
-    pub fn fit(&self, first: &Tracee) -> io::Result<()> {
-        self.meter.replace(Some(Meter::attach(first.live_tid()?)?));
+    /// `signal` is [`QUIET_SIGNAL`] or SIGSTOP. A thread is not braked while it blocks that.
+    pub fn fit(&self, first: &Tracee, signal: i32) -> io::Result<()> {
+        self.meter.replace(Some(Meter::attach(first.live_tid()?, signal)?));
         Ok(())
     }
 
     pub fn is_on(&self) -> bool {
-        let is_fitted = self.meter.borrow().is_some();
-        is_fitted && self.continued.borrow().is_empty()
+        self.meter.borrow().is_some()
     }
 
     /// Returns when a thread waits for [`Brake::allow_half_of`].
@@ -57,9 +57,7 @@ impl Brake {
     pub fn allow_half_of(&self, room_bytes: u64) {
         let bytes = (room_bytes / 2).max(LEAST_ALLOWANCE_BYTES);
         let Some(meter) = &*self.meter.borrow() else { return };
-        let mut continued = self.continued.borrow_mut();
-        continued.retain(|_, tracee| is_still_owed_sigcont(tracee));
-        meter.allow(if continued.is_empty() { bytes } else { u64::MAX });
+        meter.allow(bytes);
         let stopped = self.stopped.take();
         if !stopped.is_empty() {
             self.released.borrow_mut().extend(stopped);
@@ -86,27 +84,13 @@ impl Brake {
 
     /// Sees each status first. Returns true if it is the brake's own.
     pub(crate) fn intercept(&self, tracee: &Tracee, status: Status) -> bool {
-        let is_asked = tracee.take_trap_asked();
-        let Some(meter) = &*self.meter.borrow() else { return false };
-        // Only a SIGCONT causes a trap that nobody has asked for. If it came during the fault, the brake's signal has discarded it.
-        if !is_asked && status == Status::Trap && tracee.queued_signals().any(|info| is_brakes(&info)) {
-            meter.allow(u64::MAX);
-            let _ = tracee.signal_process(libc::SIGCONT);
+        let is_own = self.meter.borrow().as_ref().is_some_and(|meter| status == Status::Signal(meter.signal));
+        if !is_own || !is_braked(tracee) {
+            return false;
         }
-        match status {
-            Status::Signal(libc::SIGSTOP) if is_braked(tracee) => {
-                self.stopped.borrow_mut().push(tracee.clone());
-                self.has_stopped.notify_one();
-                return true;
-            }
-            // SIGCONT makes each thread trap, even if it is blocked.
-            Status::Trap if tracee.pending_signals().is_ok_and(|pending| is_owed_sigcont(tracee, pending)) => {
-                self.continued.borrow_mut().insert(tracee.tid(), tracee.clone());
-                meter.allow(u64::MAX);
-            }
-            _ => {}
-        }
-        false
+        self.stopped.borrow_mut().push(tracee.clone());
+        self.has_stopped.notify_one();
+        true
     }
 }
 
@@ -114,20 +98,12 @@ fn is_braked(tracee: &Tracee) -> bool {
     tracee.signal_info().is_ok_and(|info| is_brakes(&info))
 }
 
-/// Nothing else sends SIGSTOP in the kernel's name.
+/// Nothing else sends these in the kernel's name. A real-time signal loses that name if its user has too many queued.
 fn is_brakes(info: &SignalInfo) -> bool {
-    (info.signal(), info.code()) == (libc::SIGSTOP, libc::SI_KERNEL)
-}
-
-/// One that is pending only because the tracer hides it would natively have been dropped.
-fn is_owed_sigcont(tracee: &Tracee, pending: u64) -> bool {
-    pending & !tracee.added_signals() & signal_bit(libc::SIGCONT) != 0
-}
-
-/// It may be running.
-fn is_still_owed_sigcont(tracee: &Tracee) -> bool {
-    let status = tracee.live_tid().and_then(|tid| Fields::of(tid, "status"));
-    status.is_ok_and(|status| is_owed_sigcont(tracee, status.number("SigPnd", 16) | status.number("ShdPnd", 16)))
+    matches!(
+        (info.signal(), info.code(), info.sender()),
+        (libc::SIGSTOP | QUIET_SIGNAL, libc::SI_KERNEL, _) | (QUIET_SIGNAL, libc::SI_USER, 0)
+    )
 }
 
 #[cfg(test)]
@@ -150,7 +126,7 @@ mod tests {
         let mut python = python.args(["-c", program]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         BufReader::new(python.stdout.as_mut().unwrap()).lines().next();
         let tracee = tracer.seize(python.id() as i32, &Wakeup::default()).unwrap();
-        tracer.brake.fit(&tracee).unwrap();
+        tracer.brake.fit(&tracee, QUIET_SIGNAL).unwrap();
         (python, tracee)
     }
 
@@ -190,24 +166,39 @@ mod tests {
         tracer.brake.allow_half_of(40 * MB);
         tracee.resume(0).unwrap();
         python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
-        assert!(matches!(next_status(&tracer, &tracee), Some(Status::Ended { code: 1, .. })));
+        assert_eq!(next_status(&tracer, &tracee), None);
+        assert_eq!(run_to_end(&tracer, &tracee), 1);
     }
 
-    /// A traced thread that waits inside a call stands in for one inside a fault, and sends the brake's signal itself.
     #[tokio::test]
-    async fn a_sigcont_that_the_brake_discards_is_sent_again() {
-        const PROGRAM: &str = "import ctypes, os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [18]); \
-            call, pid = ctypes.CDLL(None).syscall, os.getpid(); print(flush=True); input(); \
-            call(297, pid, pid, 19, (ctypes.c_int * 32)(19, 0, 128)); os._exit(18 in signal.sigpending())";
+    async fn a_tracee_that_can_queue_no_signal_is_braked_too() {
+        let tracer = Tracer::new().unwrap();
+        let limit = "import resource; resource.setrlimit(resource.RLIMIT_SIGPENDING, (0, 0))";
+        let (python, tracee) = start(&tracer, &format!("{limit}; {PROGRAM}"));
+        tracer.brake.allow_half_of(40 * MB);
+        python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        assert_eq!(next_status(&tracer, &tracee), None);
+        assert_eq!(run_to_end(&tracer, &tracee), 0);
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_blocks_the_signal_finds_none_pending() {
+        const PROGRAM: &str = "import ctypes, os; call, signals = ctypes.CDLL(None).syscall, (ctypes.c_long * 1)(-1); \
+            call(14, 0, signals, None, 8); print(flush=True); input(); taken = b'x' * (100 << 20); \
+            call(127, signals, 8); os._exit(signals[0] != 0)";
         let tracer = Tracer::new().unwrap();
         let (python, tracee) = start(&tracer, PROGRAM);
-        tracee.interrupt().unwrap();
+        tracer.brake.allow_half_of(40 * MB);
         python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
-        while next_status(&tracer, &tracee).is_some() && tracee.registers().unwrap().call() != Some(297) {
-            tracee.resume_to_call(0).unwrap();
-        }
-        tracee.signal_process(libc::SIGCONT).unwrap();
-        let mut statuses = std::iter::from_fn(|| tracee.resume(0).ok().and_then(|()| next_status(&tracer, &tracee)));
-        assert!(matches!(statuses.find(|status| status.is_final()), Some(Status::Ended { code: 1, .. })));
+        assert!(matches!(next_status(&tracer, &tracee), Some(Status::Ended { code: 0, .. })));
+    }
+
+    /// Lets a tracee go on that is braked, and returns its exit status.
+    fn run_to_end(tracer: &Tracer, tracee: &Tracee) -> u8 {
+        tracer.brake.allow_half_of(u64::MAX);
+        assert_eq!(next_status(tracer, tracee), Some(Status::Trap));
+        tracee.resume(0).unwrap();
+        let Some(Status::Ended { code, .. }) = next_status(tracer, tracee) else { panic!("it has not ended") };
+        code
     }
 }

@@ -16,6 +16,7 @@ pub enum Value {
 pub enum Operation {
     Add = 0x07,
     Multiply = 0x27,
+    And = 0x57,
     ShiftLeft = 0x67,
     ShiftRight = 0x77,
     Set = 0xb7,
@@ -61,6 +62,14 @@ impl Code {
         self.0.extend([op(bpf::SET_WIDE, target, bpf::MAP, 0, descriptor), op(0, 0, 0, 0, 0)]);
     }
 
+    pub fn set_to_array(&mut self, target: u8, descriptor: i32) {
+        self.0.extend([op(bpf::SET_WIDE, target, bpf::ARRAYS_MEMORY, 0, descriptor), op(0, 0, 0, 0, 0)]);
+    }
+
+    pub fn add_atomically(&mut self, address: u8, source: u8) {
+        self.0.push(op(bpf::ADD_ATOMICALLY, address, source, 0, 0));
+    }
+
     fn point(&mut self, target: u8, base: u8, offset: i32) {
         self.copy(target, base);
         self.compute(target, Operation::Add, Value::Number(offset));
@@ -72,6 +81,10 @@ impl Code {
 
     pub fn store_local(&mut self, local: i16, source: u8) {
         self.0.push(op(bpf::STORE, STACK, source, local, 0));
+    }
+
+    pub fn load_local(&mut self, target: u8, local: i16) {
+        self.0.push(op(bpf::LOAD, target, STACK, local, 0));
     }
 
     /// One of a tracepoint's arguments, before the first call.
@@ -89,7 +102,7 @@ impl Code {
 
     pub fn read_word(&mut self, target: u8, base: u8, offset: i32) {
         self.read_to_local(SCRATCH, 8, base, offset);
-        self.0.push(op(bpf::LOAD, target, STACK, SCRATCH, 0));
+        self.load_local(target, SCRATCH);
     }
 
     /// Four bytes, without a sign.

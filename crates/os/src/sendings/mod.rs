@@ -1,22 +1,25 @@
 //! Sees signals for this process's tracees as they are sent, by anybody (journal/cause-unseen-senders.md).
 //!
-//! A tracer alone hears of a signal too late for two things. Its details do not say which thread the sender named. And a fatal
-//! one natively ends all threads before the sender's call returns. So a BPF program runs inside that call. It notes the name, and
-//! for a fatal signal makes every thread trap, which takes Linux 6.13.
+//! A tracer alone hears too little of a signal, and too late. Its details do not say whether the sender named a thread, a process or
+//! a group. And a fatal one natively ends all threads before the sender's call returns. So a BPF program runs inside that call. It
+//! notes the name, counts the signals that end or stop a process, and for a fatal one makes every thread trap, which takes Linux 6.13.
 
 mod code;
 mod program;
-mod types;
+pub(crate) mod types;
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{LazyLock, OnceLock};
 
 use self::types::{ALIAS, KernelTypes};
 use crate::bpf::{self, Request};
 use crate::credentials::Privilege;
 use crate::locked::Locked;
+use crate::shared::SharedWords;
 
 /// The ID of a thread, a signal, and the kind of count that this is the key of.
 type Key = [u64; 3];
@@ -26,10 +29,15 @@ enum Kind {
     /// Under the first thread and signal 0.
     Fatal,
     Named,
+    /// These count, in the same way as `Fatal`, the fatal signals for the process alone and those that may be for its group.
+    Alone,
+    Group,
 }
 
 /// The kernel drops the keys that were used longest ago.
 const MOST_KEYS: u32 = 4096;
+/// Processes whose IDs differ by a multiple of this share their count of halting signals.
+const HALT_SLOTS: i32 = 4096;
 /// Above these bits a count has a random origin, which tells it from an earlier one whose key was dropped.
 const COUNT_BITS: i32 = 32;
 
@@ -41,6 +49,7 @@ static WATCH: OnceLock<Option<Watch>> = OnceLock::new();
 
 struct Watch {
     table: OwnedFd,
+    halts: SharedWords,
     _attachment: OwnedFd,
 }
 
@@ -54,6 +63,17 @@ pub fn watch() -> io::Result<()> {
 /// Whether the process, or an earlier one with its ID, has been made to trap for a fatal signal.
 pub fn may_be_doomed(pid: i32) -> bool {
     count(pid, 0, Kind::Fatal) > 0
+}
+
+/// Whether the process's fatal signals are known to have been meant for it alone, and none for its group.
+pub fn is_killed_alone(pid: i32) -> bool {
+    count(pid, 0, Kind::Alone) > 0 && count(pid, 0, Kind::Group) == 0
+}
+
+/// A number that changes, inside the sender's call, with each signal that is going to end or stop the process. It may change
+/// without one. Reading it takes no call. `None` without a [`watch`].
+pub fn halts(pid: i32) -> Option<u64> {
+    Some(WATCH.get()?.as_ref()?.halts.word(8 * (pid % HALT_SLOTS) as u64).load(SeqCst))
 }
 
 /// Whether a `kill` or a `sigqueue` has named this thread, which is not the first, for such a signal that is not yet accounted for.
@@ -100,12 +120,13 @@ fn attach() -> io::Result<Watch> {
     const TRACE_RAW_TP: u32 = 23;
     let table = bpf::new_map([LRU_HASH, size_of::<Key>() as u32, size_of::<u64>() as u32, MOST_KEYS, 0])?;
     let outermost_pid = bpf::run(&bpf::load(bpf::RAW_TRACEPOINT, &program::own_pid())?, 0)?;
-    let types = KernelTypes::read()?;
-    let code = program::on_sending(&types, outermost_pid, table.as_raw_fd())?;
+    let (types, array) = (KernelTypes::read()?, File::from(bpf::new_array(8 * HALT_SLOTS as u32)?));
+    let halts = SharedWords::map(&array, 8 * HALT_SLOTS as usize)?;
+    let code = program::on_sending(&types, outermost_pid, table.as_raw_fd(), array.as_raw_fd())?;
     let mut request = Request::for_program(TRACING, &code);
     request.number(68, TRACE_RAW_TP); // expected_attach_type
     request.number(108, types.id(ALIAS, "btf_trace_signal_generate")?); // attach_btf_id
     let (program, mut request) = (request.open(bpf::PROG_LOAD)?, Request::new());
     request.number(8, program.as_raw_fd() as u32); // prog_fd
-    Ok(Watch { table, _attachment: request.open(bpf::RAW_TRACEPOINT_OPEN)? })
+    Ok(Watch { table, halts, _attachment: request.open(bpf::RAW_TRACEPOINT_OPEN)? })
 }

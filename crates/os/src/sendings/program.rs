@@ -1,18 +1,20 @@
 //! The kernel's part: a program for the tracepoint `signal_generate`, which runs with the recipient's signals locked.
 
 use std::io;
+use std::mem::offset_of;
 
 use libc::{SIGABRT, SIGBUS, SIGCHLD, SIGCONT, SIGFPE, SIGILL, SIGKILL, SIGQUIT, SIGSEGV, SIGSTOP, SIGSYS};
 use libc::{SIGTRAP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH, SIGXCPU, SIGXFSZ};
 use roam_abi::cpu::signal_bit;
 
-use super::code::Code;
-use super::code::Operation::{Add, Multiply, Set, ShiftLeft, ShiftRight};
+use super::code::Operation::{Add, And, Multiply, Set, ShiftLeft, ShiftRight};
 use super::code::Test::{HasAnyOf, Is, IsNot};
 use super::code::Value::{self, Number, Register};
+use super::code::{Code, Jump};
 use super::types::{FUNCTION, KernelTypes};
-use super::{COUNT_BITS, Key, Kind};
+use super::{COUNT_BITS, HALT_SLOTS, Key, Kind};
 use crate::bpf::{GET_CURRENT_PID_TGID, Instruction, RESULT};
+use crate::brake::QUIET_SIGNAL;
 
 const SIGNAL: u8 = 6;
 const DETAILS: u8 = 7;
@@ -22,18 +24,22 @@ const KEPT: u8 = 9;
 
 const KEY: i16 = -8 - size_of::<Key>() as i16;
 const COUNT: i16 = KEY - 8;
+/// What became of the signal.
+const OUTCOME: i16 = COUNT - 8;
+const DROPPED: i32 = 1;
+const ALREADY_PENDING: i32 = 2;
 
 const MAP_LOOKUP_ELEM: i32 = 1;
 const MAP_UPDATE_ELEM: i32 = 2;
 const GET_PRANDOM_U32: i32 = 7;
+const GET_CURRENT_TASK_BTF: i32 = 158;
+const TASK_PT_REGS: i32 = 175;
 
 const STOPPING: [i32; 4] = [SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
+const IGNORED: [i32; 4] = [SIGCHLD, SIGCONT, SIGURG, SIGWINCH];
 /// Natively too these end no process inside the sender's call, but for SIGKILL, which ends a traced one as well.
-#[rustfmt::skip]
-const OTHERS: [i32; 15] = [
-    SIGKILL, SIGCHLD, SIGCONT, SIGURG, SIGWINCH,
-    SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ,
-];
+const OTHERS: [i32; 11] =
+    [SIGKILL, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ];
 
 fn set_of(signals: &[i32]) -> i32 {
     signals.iter().map(|signal| signal_bit(*signal) as i32).sum()
@@ -51,30 +57,43 @@ pub fn own_pid() -> Vec<Instruction> {
     code.end()
 }
 
-/// It leaves all signals alone but those that others have queued for the tracees of the process with this outermost PID.
-pub fn on_sending(types: &KernelTypes, tracer: i32, table: i32) -> io::Result<Vec<Instruction>> {
-    // What became of the signal, if it was neither queued nor queued without its details.
-    const NOT_QUEUED: i32 = 3;
+/// It leaves all signals alone but those for the tracees of the process with this outermost PID.
+pub fn on_sending(types: &KernelTypes, tracer: i32, table: i32, halts: i32) -> io::Result<Vec<Instruction>> {
     let [ptrace, parent, tgid] = types.offsets("task_struct", ["ptrace", "parent", "tgid"])?;
     let mut code = Code::default();
     for (register, index) in [(SIGNAL, 0), (DETAILS, 1), (THREAD, 2), (RESULT, 4)] {
         code.load_argument(register, index);
     }
-    let mut ends = vec![code.jump_if(RESULT, HasAnyOf, Number(NOT_QUEUED))];
+    code.store_local(OUTCOME, RESULT);
+    let mut ends = vec![code.jump_if(RESULT, HasAnyOf, Number(DROPPED))];
     code.read_int(RESULT, THREAD, ptrace);
     ends.push(code.jump_if(RESULT, Is, Number(0)));
     code.read_word(RESULT, THREAD, parent);
     code.read_int(RESULT, RESULT, tgid);
     ends.push(code.jump_if(RESULT, IsNot, Number(tracer)));
-    find_own_pid(&mut code);
-    ends.push(code.jump_if(RESULT, Is, Number(tracer)));
-    note_name(&mut code, types, table)?;
+    let is_other = code.jump_if(SIGNAL, IsNot, Number(QUIET_SIGNAL));
+    ends.push(code.jump_if(DETAILS, Is, Number(1)));
+    code.land([is_other]);
+    note_name(&mut code, types, tracer, table)?;
+    ends.extend(jump_unless_halting(&mut code, types)?);
+    let is_other = jump_unless_fatal(&mut code, tracer);
+    note_audience(&mut code, table);
+    code.land(is_other);
+    ends.extend(jump_if_blocked(&mut code, types)?);
+    count_halt(&mut code, halts);
+    ends.extend(jump_unless_fatal(&mut code, tracer));
+    ends.push(jump_if_merged(&mut code));
     if let Ok(send) = types.id(FUNCTION, "bpf_send_signal_task") {
-        trap_if_fatal(&mut code, types, table, send)?;
+        trap_all_threads(&mut code, types, table, send)?;
     }
     code.land(ends);
     code.set(RESULT, 0);
     Ok(code.end())
+}
+
+fn jump_if_merged(code: &mut Code) -> Jump {
+    code.load_local(RESULT, OUTCOME);
+    code.jump_if(RESULT, Is, Number(ALREADY_PENDING))
 }
 
 /// Adds one to the count of the key whose last two words are these.
@@ -103,8 +122,8 @@ fn count(code: &mut Code, table: i32, signal: Value, kind: Kind) {
     call_with_key(code, MAP_UPDATE_ELEM);
 }
 
-/// Counts a `kill` or a `sigqueue` that names any thread but the first. It leaves the process's ID in the key.
-fn note_name(code: &mut Code, types: &KernelTypes, table: i32) -> io::Result<()> {
+/// Counts another's `kill` or `sigqueue` that names any thread but the first. It leaves the process's ID in the key.
+fn note_name(code: &mut Code, types: &KernelTypes, tracer: i32, table: i32) -> io::Result<()> {
     const UPID_BYTES: i32 = 16;
     let [parent, leader, id] = types.offsets("task_struct", ["parent", "group_leader", "thread_pid"])?;
     let [level, numbers] = types.offsets("pid", ["level", "numbers"])?;
@@ -126,13 +145,16 @@ fn note_name(code: &mut Code, types: &KernelTypes, table: i32) -> io::Result<()>
     code.read_word(RESULT, THREAD, leader);
     // The details may be a mere 0 for `SI_USER`, or a 1 for `SI_KERNEL`.
     let mut ends = vec![code.jump_if(RESULT, Is, Register(THREAD)), code.jump_if(DETAILS, Is, Number(1))];
-    code.read_int(RESULT, DETAILS, std::mem::offset_of!(libc::siginfo_t, si_code) as i32);
+    code.read_int(RESULT, DETAILS, offset_of!(libc::siginfo_t, si_code) as i32);
     let is_kill = code.jump_if(RESULT, Is, Number(libc::SI_USER));
     // That makes `SI_QUEUE`, and no other code, overflow its four bytes.
     code.compute(RESULT, Add, Number(-libc::SI_QUEUE));
     code.compute(RESULT, ShiftRight, Number(32));
     ends.push(code.jump_if(RESULT, Is, Number(0)));
     code.land([is_kill]);
+    ends.push(jump_if_merged(code));
+    find_own_pid(code);
+    ends.push(code.jump_if(RESULT, Is, Number(tracer)));
     store_id(code, THREAD);
     count(code, table, Register(SIGNAL), Kind::Named);
     code.land(ends);
@@ -140,26 +162,105 @@ fn note_name(code: &mut Code, types: &KernelTypes, table: i32) -> io::Result<()>
     Ok(())
 }
 
-/// A program can send only one signal from here, and SIGCONT is the one that makes every traced thread trap.
-fn trap_if_fatal(code: &mut Code, types: &KernelTypes, table: i32, send: u32) -> io::Result<()> {
-    const ACTION_BYTES: i32 = 32;
-    const STOPPED_EXITING_OR_UNKILLABLE: i32 = 0x1 | 0x4 | 0x40;
-    const BIT: u8 = DETAILS;
-    let [group, handlers, blocked, blocked_before_wait] =
-        types.offsets("task_struct", ["signal", "sighand", "blocked", "real_blocked"])?;
-    let [threads, flags, stopping, chosen] =
-        types.offsets("signal_struct", ["nr_threads", "flags", "group_stop_count", "curr_target"])?;
-    let [actions] = types.offsets("sighand_struct", ["action"])?;
+/// Sets a register to the signal's bit, and spoils the second.
+fn find_bit(code: &mut Code, target: u8) {
+    code.copy(2, SIGNAL);
+    code.compute(2, Add, Number(-1));
+    code.set(target, 1);
+    code.compute(target, ShiftLeft, Register(2));
+}
 
-    code.compute(SIGNAL, Add, Number(-1));
-    code.set(BIT, 1);
-    code.compute(BIT, ShiftLeft, Register(SIGNAL));
-    let mut ends = vec![code.jump_if(BIT, HasAnyOf, Number(set_of(&STOPPING) | set_of(&OTHERS)))];
-    code.compute(SIGNAL, Multiply, Number(ACTION_BYTES));
+/// Goes on for a signal that another than the tracer has sent, and whose default action natively ends all threads at once.
+fn jump_unless_fatal(code: &mut Code, tracer: i32) -> [Jump; 2] {
+    find_own_pid(code);
+    let is_own = code.jump_if(RESULT, Is, Number(tracer));
+    find_bit(code, RESULT);
+    [is_own, code.jump_if(RESULT, HasAnyOf, Number(set_of(&STOPPING) | set_of(&OTHERS)))]
+}
+
+/// Goes on if the signal's action is to end or stop the process.
+fn jump_unless_halting(code: &mut Code, types: &KernelTypes) -> io::Result<Vec<Jump>> {
+    const ACTION_BYTES: i32 = 32;
+    let [handlers] = types.offsets("task_struct", ["sighand"])?;
+    let [actions] = types.offsets("sighand_struct", ["action"])?;
+    find_bit(code, RESULT);
+    let mut ends = vec![code.jump_if(RESULT, HasAnyOf, Number(set_of(&IGNORED)))];
+    code.copy(KEPT, SIGNAL);
+    code.compute(KEPT, Multiply, Number(ACTION_BYTES));
     code.read_word(RESULT, THREAD, handlers);
-    code.compute(RESULT, Add, Register(SIGNAL));
-    code.read_word(RESULT, RESULT, actions);
+    code.compute(RESULT, Add, Register(KEPT));
+    code.read_word(RESULT, RESULT, actions - ACTION_BYTES);
     ends.push(code.jump_if(RESULT, IsNot, Number(libc::SIG_DFL as i32)));
+    Ok(ends)
+}
+
+fn jump_if_blocked(code: &mut Code, types: &KernelTypes) -> io::Result<[Jump; 2]> {
+    let [group, blocked, blocked_before_wait] = types.offsets("task_struct", ["signal", "blocked", "real_blocked"])?;
+    let [chosen] = types.offsets("signal_struct", ["curr_target"])?;
+    let jump_if_in = |code: &mut Code, thread, mask| {
+        code.read_word(RESULT, thread, mask);
+        find_bit(code, 1);
+        code.jump_if(RESULT, HasAnyOf, Register(1))
+    };
+    // If the thread that is named blocks the signal, the kernel has just chosen another.
+    code.read_word(KEPT, THREAD, group);
+    code.read_word(KEPT, KEPT, chosen);
+    let is_passed_over = jump_if_in(code, THREAD, blocked);
+    code.copy(KEPT, THREAD);
+    code.land([is_passed_over]);
+    Ok([blocked, blocked_before_wait].map(|mask| jump_if_in(code, KEPT, mask)))
+}
+
+fn count_halt(code: &mut Code, halts: i32) {
+    code.load_local(RESULT, KEY);
+    code.compute(RESULT, And, Number(HALT_SLOTS - 1));
+    code.compute(RESULT, Multiply, Number(8));
+    code.set_to_array(1, halts);
+    code.compute(1, Add, Register(RESULT));
+    code.set(RESULT, 1);
+    code.add_atomically(1, RESULT);
+}
+
+/// Notes whether the signal may be on its way to a whole group. For a user's signal, only the sender's call tells.
+fn note_audience(code: &mut Code, table: i32) {
+    const PIDFD_SIGNAL_PROCESS_GROUP: i32 = 4;
+    type Call = libc::user_regs_struct;
+    // The kernel sends these to groups: the first for a file, and the others, without details, for a terminal.
+    let mut for_group = vec![code.jump_if(SIGNAL, Is, Number(libc::SIGIO))];
+    let has_details = code.jump_if(DETAILS, HasAnyOf, Number(!1));
+    for_group.extend([libc::SIGHUP, libc::SIGINT].map(|signal| code.jump_if(SIGNAL, Is, Number(signal))));
+    code.land([has_details]);
+
+    code.call(GET_CURRENT_TASK_BTF);
+    code.copy(1, RESULT);
+    code.call(TASK_PT_REGS);
+    code.copy(KEPT, RESULT);
+    let jump_unless_in = |code: &mut Code, call: i64| {
+        code.read_int(RESULT, KEPT, offset_of!(Call, orig_rax) as i32);
+        code.jump_if(RESULT, IsNot, Number(call as i32))
+    };
+    let is_other = jump_unless_in(code, libc::SYS_kill);
+    code.read_int(RESULT, KEPT, offset_of!(Call, rdi) as i32);
+    for_group.extend([code.jump_if(RESULT, Is, Number(0)), code.jump_if(RESULT, HasAnyOf, Number(i32::MIN))]);
+    code.land([is_other]);
+    let is_other = jump_unless_in(code, libc::SYS_pidfd_send_signal);
+    code.read_int(RESULT, KEPT, offset_of!(Call, r10) as i32);
+    for_group.push(code.jump_if(RESULT, HasAnyOf, Number(PIDFD_SIGNAL_PROCESS_GROUP)));
+    code.land([is_other]);
+
+    count(code, table, Number(0), Kind::Alone);
+    let is_counted = code.jump_if(SIGNAL, Is, Register(SIGNAL));
+    code.land(for_group);
+    count(code, table, Number(0), Kind::Group);
+    code.land([is_counted]);
+}
+
+/// A program can send only one signal from here, and SIGCONT is the one that makes every traced thread trap.
+fn trap_all_threads(code: &mut Code, types: &KernelTypes, table: i32, send: u32) -> io::Result<()> {
+    const STOPPED_EXITING_OR_UNKILLABLE: i32 = 0x1 | 0x4 | 0x40;
+    let [group] = types.offsets("task_struct", ["signal"])?;
+    let [threads, flags, stopping] = types.offsets("signal_struct", ["nr_threads", "flags", "group_stop_count"])?;
+    let mut ends = Vec::new();
     code.read_word(KEPT, THREAD, group);
     for (field, test, number) in
         [(threads, Is, 1), (flags, HasAnyOf, STOPPED_EXITING_OR_UNKILLABLE), (stopping, IsNot, 0)]
@@ -167,17 +268,6 @@ fn trap_if_fatal(code: &mut Code, types: &KernelTypes, table: i32, send: u32) ->
         code.read_int(RESULT, KEPT, field);
         ends.push(code.jump_if(RESULT, test, Number(number)));
     }
-    // If the thread that is named blocks the signal, the kernel has just chosen another.
-    code.read_word(KEPT, KEPT, chosen);
-    code.read_word(RESULT, THREAD, blocked);
-    let is_passed_over = code.jump_if(RESULT, HasAnyOf, Register(BIT));
-    code.copy(KEPT, THREAD);
-    code.land([is_passed_over]);
-    for mask in [blocked, blocked_before_wait] {
-        code.read_word(RESULT, KEPT, mask);
-        ends.push(code.jump_if(RESULT, HasAnyOf, Register(BIT)));
-    }
-
     count(code, table, Number(0), Kind::Fatal);
     code.copy(1, THREAD);
     [(2, SIGCONT), (3, 0), (4, 0)].into_iter().for_each(|(register, number)| code.set(register, number));

@@ -29,7 +29,7 @@ pub struct Handover {
 impl Tracer {
     /// For a thread whose next status is `Trap`, and whose filters let it call `pause` at `site`. After an error it is as it was.
     pub fn hand_over(&self, tracee: &Tracee, site: u64) -> io::Result<Handover> {
-        // Nobody would be there to swallow a SIGSTOP of the brake's. Reading the instruction spares it a page fault, which could send one.
+        // No mask would keep a SIGSTOP back until it is traced again.
         if tracee.peek(site, SYSCALL.len())? != SYSCALL || tracee.pending_signals()? & signal_bit(libc::SIGSTOP) != 0 {
             return Err(io::ErrorKind::ResourceBusy.into());
         }

@@ -10,6 +10,7 @@ use roam_abi::cpu::signal_bit;
 use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
 use roam_os::procfs::{CoreTimes, Fields};
+use roam_os::sendings;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
@@ -233,9 +234,12 @@ impl Process {
             end_unclaimed(&self.job, child);
             return Ok(());
         }
-        // Another thread has taken that signal. Natively it may have prevented the fork, so the child, which has not run, goes too.
+        // Another thread has taken that signal. Natively it may have prevented the fork, so the child must not escape one for their group.
         let signal = libc::WTERMSIG(maker.exit_status()?);
-        let is_late = |status: Fields| Action::of(&status, signal) == Action::Terminate;
+        let is_late = |status: Fields| {
+            Action::of(&status, signal) == Action::Terminate
+                && !sendings::is_killed_alone(status.number("Tgid", 10) as i32)
+        };
         if ![0, libc::SIGKILL].contains(&signal) && Fields::of(tid.0, "status").is_ok_and(is_late) {
             self.job.tracer.signal_process(child, signal);
         }

@@ -96,8 +96,11 @@ impl Process {
         let mut posted = self.threads.values().filter_map(|thread| thread.slot.as_ref()?.posted.as_ref());
         let could_close =
             job.shares_descriptors.get() || posted.any(|call| Affected::by(&call.packet).covers(descriptor));
-        if let Ok(slot) = self.threads.slot(tid) {
-            slot.written.note(descriptor, || (!could_close).then(|| job.duplicates.open(tid, descriptor))?);
+        if let Ok(thread) = self.threads.at(tid)
+            && let Some(slot) = &mut thread.slot
+        {
+            slot.written
+                .note(descriptor, || (!could_close).then(|| job.duplicates.open(thread.group, tid, descriptor))?);
         }
     }
 
