@@ -18,4 +18,4 @@ A job's roll is removed only when a daemon has told of its end. A new daemon log
 None.
 
 ## What was rejected, and what is left
-A job whose daemon went within its first 0.1 s has no roll, and is not logged. A loss in the old daemon's last 2 s can be logged twice.
+A job whose daemon went within its first 0.1 s [had no roll](brief-job-between-daemons.md). A loss in the old daemon's last 2 s can be logged twice.

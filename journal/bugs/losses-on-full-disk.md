@@ -18,4 +18,4 @@ The keeper still writes the end, but reports failure if it left anything out. Th
 A starting daemon reads the timelines of such jobs too.
 
 ## What was rejected, and what is left
-Holding the end back until the losses fit would cost the job's status at a restart. Until there is room the losses are only in the daemon's memory, and a restart loses them: `tests/cases/reload-while-disk-full` shows that for a whole record.
+Holding the end back until the losses fit would cost the job's status at a restart. For a restart before there is room, see [reload-while-disk-full](reload-while-disk-full.md).

@@ -15,7 +15,7 @@ use crate::client::Client;
 use crate::table::{self, bytes, word};
 
 pub fn print(request: Request, json: bool) -> Result<()> {
-    let endless = matches!(request, Request::Events { follow: true });
+    let has_many_replies = matches!(request, Request::Events { follow: true } | Request::Losses);
     let mut client = Client::ask(request)?;
     let out = &mut BufWriter::new(io::stdout().lock());
     loop {
@@ -35,9 +35,10 @@ pub fn print(request: Request, json: bool) -> Result<()> {
             let jobs: Vec<_> = silent.iter().map(u64::to_string).collect();
             eprintln!("roam: no processes are listed of these jobs, whose keepers did not answer: {}", jobs.join(", "));
         }
+        let is_last = !has_many_replies || matches!(reply, Reply::Done);
         if json { print_json(out, reply) } else { print_text(out, reply) }?;
         out.flush()?;
-        if !endless {
+        if is_last {
             return Ok(());
         }
     }

@@ -3,7 +3,9 @@
 use roam_protocol::NodeId;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::io;
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Req
 use roam_protocol::{JobKey, Pid};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::job_files::{self, SavedJob};
 use crate::quotas::{Claim, Resource};
 use crate::{Daemon, explain, spawn};
 
@@ -101,7 +104,7 @@ impl Daemon {
         };
         let reply = match request {
             Request::Events { .. } => Ok(caller.list(self.history.borrow().events())),
-            Request::Losses => Ok(caller.list(self.history.borrow().lost_and_unfinished().into_iter())),
+            Request::Losses => self.send_losses(caller, &mut writer).await?,
             Request::Limit(job) => self.limit(caller, job).await.map(Reply::Limit),
             Request::SetMaxCores { job, most } => self.set_max_cores(caller, job, most).await.map(|()| Reply::Done),
             Request::Overview { everyone, first } => Ok(Reply::Overview(self.overview(caller, everyone, first).await)),
@@ -131,6 +134,26 @@ impl Daemon {
             Request::Vacate => self.vacate().await.map(|()| Reply::Done).map_err(|error| explain(&error)),
         };
         send_reply(&mut writer, reply).await
+    }
+
+    /// In as many replies as it takes, beginning with those that memory has no room for. Returns the reply that ends them.
+    async fn send_losses(&self, caller: Caller, writer: &mut Writer) -> io::Result<Result<Reply, String>> {
+        const LOSSES_IN_A_REPLY: usize = 64;
+        let key = |loss: &Event| (loss.job, job_files::identity(loss));
+        let latest = Vec::from_iter(self.history.borrow().lost_and_unfinished().into_iter().map(|it| caller.view(it)));
+        let (known, overflowed) = (HashSet::<_>::from_iter(latest.iter().map(key)), self.history.borrow().overflowed());
+        for job in overflowed {
+            let read = move |state: &Path| job_files::read(state, job_files::open(state, job).ok()?);
+            let Some(saved) = self.state.on_disk(read).await else {
+                return Ok(Err(format!("the losses of job {job} are on a disk that does not answer; try again")));
+            };
+            let Some(SavedJob { user, losses, unfinished, .. }) = saved else { continue };
+            let older = Vec::from_iter(losses.iter().chain(&unfinished).filter(|loss| !known.contains(&key(loss))));
+            for some in older.chunks(LOSSES_IN_A_REPLY) {
+                send_reply(writer, Ok(caller.list(some.iter().map(|loss| (user.uid, *loss))))).await?;
+            }
+        }
+        send_reply(writer, Ok(Reply::Events(latest))).await.map(|()| Ok(Reply::Done))
     }
 
     async fn run(

@@ -1,7 +1,8 @@
 //! The ends of this home's jobs: bringing one about, waiting for one, recording it, and learning of those that nobody reported.
 
 use std::io;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,6 +19,13 @@ use crate::job_files::{self, DISK_RETRY, SavedJob};
 use crate::{Daemon, rolls, spawn};
 
 const UNHEARD_CHECK: Duration = Duration::from_millis(300);
+
+/// Takes the place of the state's folder for records that its disk refuses, so that they outlive this daemon.
+/// It lies beside the socket, and so in memory. `None` if a user could put anything there.
+fn refuge(socket: &Path) -> Option<PathBuf> {
+    let folder = socket.parent()?.metadata().ok()?;
+    (folder.uid() == 0 && folder.mode() & 0o022 == 0).then(|| socket.with_added_extension("unwritten"))
+}
 
 impl Daemon {
     /// With its user's ID, as it was last described.
@@ -85,28 +93,43 @@ impl Daemon {
     async fn write_end(self: Rc<Self>, user: User, job: u64, file_bytes: Option<u64>) {
         let mut has_warned = false;
         while let Ok((_, row)) = self.find_job(job) {
-            let losses = self.history.borrow().entries_of(job);
+            let (losses, socket) = (self.history.borrow().entries_of(job), self.settings.socket());
             let write = move |state: &Path| {
                 let bytes = job_files::open(state, job).and_then(|file| file.metadata()).map(|status| status.len());
                 if !bytes.is_ok_and(|bytes| Some(bytes) == file_bytes) {
-                    job_files::close(state, user, row, losses)?;
+                    job_files::close(state, user, row.clone(), losses.clone()).inspect_err(|_| {
+                        if refuge(&socket).is_some_and(|refuge| job_files::close(&refuge, user, row, losses).is_ok()) {
+                            rolls::remove(state, job);
+                        }
+                    })?;
                 }
                 rolls::remove(state, job);
                 io::Result::Ok(())
             };
             let written = self.state.on_disk(write).await;
-            let Some(Err(error)) = written else { return };
+            let error = match written {
+                Some(Err(error)) => error,
+                Some(Ok(())) => break,
+                None => return,
+            };
             if !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!(job, %error, "the end of this job is not recorded on the disk yet");
             }
             sleep(DISK_RETRY).await;
         }
+        let socket = self.settings.socket();
+        self.state.on_disk(move |_| refuge(&socket).inspect(|refuge| job_files::remove(refuge, job))).await;
     }
 
     /// To be called before the daemon serves anyone.
     pub fn restore_history(self: &Rc<Self>) {
         let state = self.settings.state();
-        let jobs = job_files::read_all(&state);
+        let mut jobs = job_files::read_all(&state);
+        for unwritten in refuge(&self.settings.socket()).iter().flat_map(|refuge| job_files::read_all(refuge)) {
+            spawn_local(self.clone().write_end(unwritten.user, unwritten.row.job, None));
+            jobs.retain(|job| job.row.job != unwritten.row.job);
+            jobs.push(unwritten);
+        }
         jobs.iter().for_each(|job| self.state.note_job(job.row.job));
         for SavedJob { user, row, losses, .. } in jobs.iter().filter(|job| !job.row.running) {
             // It has ended while there was no daemon.

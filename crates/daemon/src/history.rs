@@ -2,7 +2,7 @@
 //!
 //! Jobs and losses are also in `job_files`, from which the next daemon takes them. A file goes when its job is forgotten here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roam_protocol::job_file::Entry;
 use roam_protocol::listing::{Event, EventKind, JobRow};
@@ -41,18 +41,21 @@ pub struct History {
 struct Losses {
     whole: FairLog<Event>,
     bare: FairLog<Event>,
+    /// The jobs of which only their files have all the losses.
+    overflowed: BTreeSet<u64>,
 }
 
 impl Default for Losses {
     fn default() -> Self {
-        Self { whole: FairLog::new(LOSS_LIMIT), bare: FairLog::new(LOSS_LIMIT) }
+        Self { whole: FairLog::new(LOSS_LIMIT), bare: FairLog::new(LOSS_LIMIT), overflowed: BTreeSet::new() }
     }
 }
 
 impl Losses {
     fn push(&mut self, user: User, loss: Event, size: usize) {
         for (user, older) in self.whole.push(user, loss, size) {
-            self.bare.push(user, Event { command: None, directory: None, ..older }, 1);
+            let dropped = self.bare.push(user, Event { command: None, directory: None, ..older }, 1);
+            self.overflowed.extend(dropped.iter().map(|(_, loss)| loss.job));
         }
     }
 
@@ -142,6 +145,11 @@ impl History {
         all
     }
 
+    /// The jobs that have more of those in their files.
+    pub fn overflowed(&self) -> BTreeSet<u64> {
+        &self.losses.overflowed | &self.unfinished.overflowed
+    }
+
     /// What a job's file should have between its head and its end.
     pub fn entries_of(&self, job: u64) -> Vec<Entry> {
         let of_job = |(_, event): (u32, &Event)| (event.job == job).then(|| event.clone());
@@ -175,7 +183,11 @@ impl History {
             return Vec::new();
         }
         let size = (file_bytes as usize).max(FILE_LIMIT_BYTES / FINISHED_JOB_LIMIT);
-        self.finished.push(user, row, size).into_iter().map(|(_, row)| row.job).collect()
+        let forgotten = Vec::from_iter(self.finished.push(user, row, size).into_iter().map(|(_, row)| row.job));
+        for losses in [&mut self.losses, &mut self.unfinished] {
+            losses.overflowed.retain(|job| !forgotten.contains(job));
+        }
+        forgotten
     }
 
     /// The job's keeper has come, and speaks for it from now on.

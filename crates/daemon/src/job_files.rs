@@ -97,7 +97,7 @@ pub fn close(state: &Path, user: User, row: JobRow, mut losses: Vec<Entry>) -> i
 }
 
 /// The time is cut to seconds, since its last digit may change on the way through JSON.
-fn identity(loss: &Event) -> (Pid, u64) {
+pub fn identity(loss: &Event) -> (Pid, u64) {
     (loss.pid, loss.time as u64)
 }
 

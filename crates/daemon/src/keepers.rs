@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -133,7 +134,8 @@ impl Daemon {
             return Err("the job's options, with the names of all its hosts, are too long".into());
         }
         let (owner, row) = (whose(&spec), spec.first_row());
-        let file = self.state.on_disk(move |state| job_files::create(state, owner, row)).await.and_then(|made| {
+        let begin = move |state: &Path| job_files::create(state, owner, row).inspect(|_| _ = rolls::begin(state, job));
+        let file = self.state.on_disk(begin).await.and_then(|made| {
             made.inspect_err(
                 |error| tracing::warn!(job, %error, "this job will not be recorded on the disk until it ends"),
             )
@@ -144,6 +146,7 @@ impl Daemon {
         if outcome.is_err() {
             let row = spec.first_row().ended(NOT_STARTED, unix_seconds());
             self.state.on_disk(move |state| job_files::close(state, owner, row, Vec::new())).await;
+            self.state.on_disk(move |state| rolls::remove(state, job)).await;
         }
         outcome
     }

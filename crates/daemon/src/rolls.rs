@@ -1,7 +1,7 @@
 //! Each job's *roll*: its living processes, as its keeper last told. If the keeper or home dies, those were unfinished.
 //!
 //! A roll's file has a line for each change, and is written anew once it is mostly of processes that have ended.
-//! It stays until a daemon has told of the job's end.
+//! It is there from the job's start until a daemon has told of the job's end.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -117,7 +117,12 @@ pub fn write(state: &Path, job: u64, Lines { text, replace_all }: Lines) -> io::
         File::options().append(true).open(&path)?.write_all(&text)
     };
     // What it has would soon be far from the truth.
-    written.inspect_err(|_| [path, draft].iter().for_each(|file| _ = fs::remove_file(file)))
+    written.inspect_err(|_| _ = (fs::remove_file(draft), fs::remove_file(path), begin(state, job)))
+}
+
+/// Makes an empty one.
+pub fn begin(state: &Path, job: u64) -> io::Result<()> {
+    fs::write(path(state, job), "")
 }
 
 pub fn read(state: &Path, job: u64) -> Roll {

@@ -23,7 +23,7 @@ pub const ROOM_FOR_END_BYTES: u64 = 32 << 10;
 /// The end of a job that has run for this long is forced to the disk before it is reported. Others are too many for that.
 pub const SYNCED_AGE: Duration = Duration::from_secs(60);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Entry {
     /// Comes first. `account` is the user ID to which the job is charged.
