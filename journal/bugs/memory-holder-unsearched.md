@@ -8,5 +8,12 @@ The parent of 100 workers has 900 descriptors, and then opens a worker's `/proc/
 ## Cause
 No filter shows opens before a job has spread, so `check_unreached` searches descriptors then. It stops at each process's share of 65,536, since a wide pool has millions.
 
-## State
-Open. `tests/cases/memory-holder-unsearched` shows it, and is expected to fail.
+## Fix
+A filter already showed the reads and duplications of descriptors beyond that share. It now shows their writes too, and each such call brings home the process whose memory it would reach.
+Searching them all was rejected, since that would take a wide pool minutes.
+
+## Test
+`tests/cases/memory-holder-unsearched`.
+
+## Cost, and what is left
+One stop for each write to such a descriptor. A process with a seccomp filter of its own cannot be given that one.

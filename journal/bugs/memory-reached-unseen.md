@@ -10,7 +10,12 @@ Both forms failed 3 runs of 3, as on b1890f55. They are right without the moves,
 ## Cause
 By reading: `watch_open` looks at an open's result only for a suspect path, or if it may write. `reached_by_descriptors` runs only when a process is given the filter for opens, which one with a filter of its own seems not to be.
 
-## State
-Open. `tests/cases/memory-reached-unseen` shows it, and is expected to fail.
+## Fix
+At each open the keeper looks up where the path leads, in the kernel's cache alone. The open gets its second stop if that has a suspect name, or cannot be told.
+The form with a filter was mended with [memory-holder-leaves](memory-holder-leaves.md).
 
-The form with a filter was mended with [memory-holder-leaves](memory-holder-leaves.md). That with a link would need a second stop at every open for reading.
+## Test
+`tests/cases/memory-reached-unseen`.
+
+## Cost
+An open and close at home, in a job that has spread, took 25 and 34 µs against 17, in single runs on a busy machine.

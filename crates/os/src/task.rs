@@ -191,6 +191,18 @@ impl Task {
         self.even_in_a_namespace(|| self.open(link, OFlags::PATH))
     }
 
+    /// Where one of its paths leads, open with `O_PATH`. Fails rather than ask a server, or follow a link of /proc.
+    pub fn find_cached(&self, folder: i32, path: &[u8]) -> io::Result<OwnedFd> {
+        use rustix::fs::{ResolveFlags, openat2};
+        let (start, scope) = match path {
+            [b'/', ..] => (self.follow("root")?, ResolveFlags::IN_ROOT),
+            _ if folder == libc::AT_FDCWD => (self.follow("cwd")?, ResolveFlags::empty()),
+            _ => (self.descriptor_place(folder)?, ResolveFlags::empty()),
+        };
+        let scope = scope | ResolveFlags::CACHED | ResolveFlags::NO_MAGICLINKS;
+        Ok(openat2(start, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), scope)?)
+    }
+
     /// The text that another process of its user's would read.
     pub fn read_as_its_user(&self, name: &str, limit_bytes: u64) -> io::Result<Vec<u8>> {
         self.even_in_a_namespace(|| read_to_end(&self.open(name, OFlags::RDONLY)?, limit_bytes))

@@ -361,11 +361,25 @@ pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
 /// Worn as well in such a job by a process with descriptors that tell of CPU time. It stops the calls that read or duplicate one,
 /// and those that submit to a ring.
 pub fn reads(descriptors: Range<u64>, stub: Range<u64>) -> Vec<Instruction> {
+    uses(descriptors, false, stub)
+}
+
+/// The same for descriptors that nobody has looked at. One may lead to a process's memory, so writes stop too.
+pub fn reads_and_writes(descriptors: Range<u64>, stub: Range<u64>) -> Vec<Instruction> {
+    uses(descriptors, true, stub)
+}
+
+pub fn is_write(nr: u64) -> bool {
+    [__NR_write, __NR_pwrite64, __NR_writev, __NR_pwritev, __NR_pwritev2].iter().any(|call| u64::from(*call) == nr)
+}
+
+fn uses(descriptors: Range<u64>, stops_writes: bool, stub: Range<u64>) -> Vec<Instruction> {
     let if_among =
         Decision::at_least(0, descriptors.start, Decision::at_least(0, descriptors.end, ALLOW, TRACE), ALLOW);
     compile(ALLOW, |nr| {
         let decision = match nr {
             _ if [__NR_read, __NR_pread64, __NR_readv, __NR_preadv, __NR_preadv2].contains(&nr) => if_among.clone(),
+            _ if stops_writes && is_write(nr.into()) => if_among.clone(),
             _ if [__NR_dup, __NR_dup2, __NR_dup3].contains(&nr) => if_among.clone(),
             _ if nr == __NR_fcntl => Decision::when(is!(1: F_DUPFD, F_DUPFD_CLOEXEC), if_among.clone(), ALLOW),
             _ if nr == __NR_io_uring_enter => Decision::when(is!(1: 0), ALLOW, TRACE),
@@ -425,6 +439,12 @@ pub fn allocations(least_bytes: u64, heap_start: u64, stub: Range<u64>) -> Vec<I
         };
         Decision::called_from(stub.clone(), ALLOW, decision)
     })
+}
+
+/// Worn as well by a body with threads, one of which could take away the buffer of another's call.
+pub fn breaks(stub: Range<u64>) -> Vec<Instruction> {
+    let if_set = Decision::called_from(stub, ALLOW, Decision::at_least(0, 1, TRACE, ALLOW));
+    compile(ALLOW, |nr| if nr == __NR_brk { if_set.clone() } else { ALLOW })
 }
 
 /// Worn as well by a body that has run with its memory on the disk.

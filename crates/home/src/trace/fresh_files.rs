@@ -7,7 +7,7 @@ use roam_abi::cpu::{PAGE, Registers};
 use roam_abi::filter;
 use roam_abi::opens::Open;
 use roam_os::tracee::Tracee;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags, openat2, statx};
+use rustix::fs::{AtFlags, FileType, Statx, StatxFlags, statx};
 
 use super::views::is_read;
 
@@ -49,20 +49,14 @@ pub fn has_effect(call: &Registers) -> bool {
 
 /// The thread has just looked the path up, so the keeper does without whatever would wait for a server.
 fn named(thread: &Tracee, folder: i32, address: u64) -> Option<Statx> {
-    let (task, mut bytes) = (thread.task().ok()?, [0; libc::PATH_MAX as usize]);
+    let mut bytes = [0; libc::PATH_MAX as usize];
     let mut len = thread.peek_some(address, &mut bytes[..(PAGE - address % PAGE) as usize]);
     if !bytes[..len].contains(&0) {
         len = thread.peek_some(address, &mut bytes);
     }
-    let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?;
-    let (start, scope) = match path.to_bytes() {
-        path if path.starts_with(b"/proc/") || path.starts_with(b"/sys/") => return None,
-        [b'/', ..] => (task.follow("root"), ResolveFlags::IN_ROOT),
-        _ if folder == libc::AT_FDCWD => (task.follow("cwd"), ResolveFlags::empty()),
-        _ => (task.descriptor_place(folder), ResolveFlags::empty()),
-    };
-    let scope = scope | ResolveFlags::CACHED | ResolveFlags::NO_MAGICLINKS;
-    status(openat2(start.ok()?, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), scope).ok()?)
+    let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
+    (!path.starts_with(b"/proc/") && !path.starts_with(b"/sys/")).then_some(())?;
+    status(thread.task().ok()?.find_cached(folder, path).ok()?)
 }
 
 fn status(file: impl std::os::fd::AsFd) -> Option<Statx> {

@@ -40,7 +40,7 @@ impl Body {
             self.settle(tid, status)?;
             self.remove_patches().await?;
             return self.release_all().await;
-        } else if status == Status::Seccomp && self.is_false_alarm(tid)? {
+        } else if status == Status::Seccomp && (self.is_harmless_break(tid)? || self.is_false_alarm(tid)?) {
             return Ok(self.tracee(tid)?.resume(0)?);
         }
         match self.settle(tid, status)? {

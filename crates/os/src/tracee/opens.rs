@@ -15,8 +15,11 @@ const PATH_BYTES: usize = 256;
 /// So does the open after this many, so that a page is not taken to be present for ever.
 const MOST_IN_A_ROW: u32 = 64;
 
+/// Gets the descriptor of the folder in which the path begins, and the path.
+type Judge = fn(&Tracee, i32, &[u8]) -> bool;
+
 pub(super) struct Pass {
-    is_harmless: fn(&[u8]) -> bool,
+    is_harmless: Judge,
     opens_left: u32,
     /// The pages of the last path. Reading one that is not present could wait for a file server.
     present: Range<u64>,
@@ -25,7 +28,7 @@ pub(super) struct Pass {
 impl Tracee {
     /// For a stopped thread: no open for reading of such a path is to be reported. That ends with its next status or interrupt,
     /// or if it is resumed to a call.
-    pub fn pass_opens(&self, is_harmless: fn(&[u8]) -> bool) {
+    pub fn pass_opens(&self, is_harmless: Judge) {
         self.0.pass.set(Some(Pass { is_harmless, opens_left: MOST_IN_A_ROW, present: 0..0 }));
     }
 
@@ -41,7 +44,7 @@ impl Tracee {
     fn is_at_harmless_open(&self, pass: &mut Pass) -> io::Result<bool> {
         const WRITING: u64 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
         // SAFETY: the kernel writes at most as many bytes as it is told: those of the array.
-        let [kind, _, _, nr, _, path, flags] = unsafe { self.get::<[u64; 7]>(libc::PTRACE_GET_SYSCALL_INFO, 56) }?;
+        let [kind, _, _, nr, folder, path, flags] = unsafe { self.get::<[u64; 7]>(libc::PTRACE_GET_SYSCALL_INFO, 56) }?;
         if (kind >> 32) as u32 != NATIVE_ARCHITECTURE || nr != libc::SYS_openat as u64 || flags & WRITING != 0 {
             return Ok(false);
         }
@@ -51,6 +54,7 @@ impl Tracee {
         }
         let mut bytes = [0; PATH_BYTES];
         let len = self.peek_some(path, &mut bytes);
-        Ok(CStr::from_bytes_until_nul(&bytes[..len]).is_ok_and(|path| (pass.is_harmless)(path.to_bytes())))
+        Ok(CStr::from_bytes_until_nul(&bytes[..len])
+            .is_ok_and(|path| (pass.is_harmless)(self, folder as i32, path.to_bytes())))
     }
 }

@@ -38,7 +38,9 @@ pub struct AddedFilters {
     pub has_signalfd: bool,
     /// It may have a file under /proc open that shows counters, and is not followed for it.
     pub keeps_view: bool,
-    /// The start and the end of the descriptors whose reads it shows for those two reasons.
+    /// It has had more descriptors than its share of the looks, so their uses are shown instead.
+    pub has_unsearched: bool,
+    /// The start and the end of the descriptors whose reads it shows for those reasons.
     shown_reads: Option<[u64; 2]>,
     /// Set while those are known to be enough.
     shows_reads: bool,
@@ -270,6 +272,7 @@ impl Process {
         let signalfds: Vec<_> =
             seen.iter().filter(|it| filters.has_signalfd && signalfd::is_behind(thread, **it)).collect();
         let views: Vec<_> = seen.iter().filter(|it| filters.keeps_view && shows_counters(thread, **it)).collect();
+        filters.has_unsearched |= !unseen.is_empty();
         if unseen.is_empty() {
             (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
         }
@@ -287,7 +290,8 @@ impl Process {
         let needed = descriptors.into_iter().map(|number| with_margin(number as u64));
         let hull = needed.chain(filters.shown_reads).reduce(|[start, end], it| [start.min(it[0]), end.max(it[1])]);
         if let Some([start, end]) = hull.filter(|_| hull != filters.shown_reads) {
-            wear(thread, &filter::reads(start..end, ZONE)).await?;
+            let program = if filters.has_unsearched { filter::reads_and_writes } else { filter::reads };
+            wear(thread, &program(start..end, ZONE)).await?;
         }
         (filters.shown_reads, filters.shows_reads) = (hull, true);
         Ok(())

@@ -28,6 +28,11 @@ fn is_here(record: &Record) -> bool {
     !record.is_away() && (!record.is_moving() || record.copies.borrow().is_in_round())
 }
 
+fn uses_descriptor(nr: u64) -> bool {
+    let may_duplicate = matches!(nr as i64, libc::SYS_dup | libc::SYS_dup2 | libc::SYS_dup3 | libc::SYS_fcntl);
+    may_duplicate || views::is_read(nr) || roam_abi::filter::is_write(nr)
+}
+
 impl Process {
     /// For a native thread that is entering a call, which may reach into another process's memory.
     pub async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
@@ -37,6 +42,10 @@ impl Process {
             libc::SYS_process_madvise | libc::SYS_pidfd_getfd => {
                 Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32)).map_or(0, |info| info.number("Pid", 10) as i32)
             }
+            _ if self.filters.has_unsearched && uses_descriptor(nr) => match ProcFile::behind(tid, args[0] as i32) {
+                Some(ProcFile { view: None, pid, .. }) => pid.0,
+                _ => return,
+            },
             _ => return,
         };
         if let Some(pid) = views::process_of(Pid(target)) {

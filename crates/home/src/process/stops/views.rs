@@ -14,6 +14,7 @@ use roam_abi::opens::{Open, is_open};
 use roam_abi::table::exact::removes_name;
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{Stat, TICK_NS};
+use roam_os::task::path_of;
 use roam_os::tracee::Tracee;
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, ProcSample, State, View};
@@ -76,6 +77,15 @@ fn may_differ_away(path: &[u8]) -> bool {
     View::named(name).is_some_and(View::has_counters) || views::ONLY_AT_HOME.contains(&name)
 }
 
+/// The same for the file to which the path leads, since a link can give that any name.
+fn may_lead_to_view(thread: &Tracee, folder: i32, path: &[u8]) -> bool {
+    let name = || std::fs::read_link(path_of(&thread.task()?.find_cached(folder, path)?));
+    let is_unknown = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
+    path.is_empty()
+        || may_differ_away(path)
+        || name().map_or_else(is_unknown, |name| may_differ_away(name.as_os_str().as_encoded_bytes()))
+}
+
 fn is_kernels(path: &[u8]) -> bool {
     path.starts_with(b"/sys/") || path.starts_with(b"/proc/")
 }
@@ -115,14 +125,15 @@ impl Process {
             }
             _ => return Ok(()),
         };
-        // A link can give any name to a process's memory, and a write to that must not be lost.
+        // A write to a process's memory must not be lost, even if the path changes during the call.
         let may_write_memory = self.job.has_spread.get() && !open.only_reads(args);
         let (is_rewound, thread) = (!self.program.owed_inputs.is_empty(), self.thread(tid)?);
         let path = match open.path {
             Some(at) => path_at(&thread.tracee, args[at]).await.unwrap_or_default(),
             None => Vec::new(),
         };
-        thread.at_exit.stop_if(may_differ_away(&path) || may_write_memory || is_rewound);
+        let folder = open.folder.map_or(libc::AT_FDCWD, |at| args[at] as i32);
+        thread.at_exit.stop_if(may_write_memory || is_rewound || may_lead_to_view(&thread.tracee, folder, &path));
         let are_all_for_home = self.job.spec.recovery.is_some() || self.job.spec.options.is_confined();
         if are_all_for_home || is_kernels(&path) {
             self.record.facts.borrow_mut().opens_for_home += 1;
@@ -130,7 +141,8 @@ impl Process {
         // No row of `watched` has anything to do for a further such open, unless another stop or an interrupt comes first.
         let is_plain = self.threads.len() == 1 && self.filters.allow_keepers_calls() && !self.has_cause_to_follow();
         if is_plain && !are_all_for_home && self.job.cpus.is_none() {
-            self.thread(tid)?.tracee.pass_opens(|path| !may_differ_away(path) && !is_kernels(path));
+            let tracee = &self.thread(tid)?.tracee;
+            tracee.pass_opens(|thread, folder, path| !is_kernels(path) && !may_lead_to_view(thread, folder, path));
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ use super::limits::is_limited;
 use crate::body::Body;
 
 pub const TOO_LARGE: &str = "asks for more memory than its home allows at once";
+pub const TAKES_BUFFER: &str = "takes away the buffer of another thread's call";
 /// How far from the stack pointer a function's first access to its new frame is looked for.
 const FRAME_BYTES: u64 = 1 << 30;
 const SEGV_MAPERR: i32 = 1;
@@ -32,6 +33,7 @@ pub struct Allocations {
     doubtful_from: Option<u64>,
     largest_at_home: u64,
     is_stack_doubtful: bool,
+    shows_breaks: bool,
     /// The deputy's.
     pub limits: Option<Limits>,
 }
@@ -54,6 +56,7 @@ impl Allocations {
             doubtful_from,
             largest_at_home: home.largest_bytes,
             is_stack_doubtful: is_tight || is_capped(Resource::Stack),
+            shows_breaks: false,
             limits: Some(*home),
         }
     }
@@ -65,6 +68,15 @@ impl Allocations {
         if needs_filter {
             self.doubtful_from = Some(0);
             script.wear(&filter::allocations(0, 0, CODE..CODE + PAGE));
+        }
+        needs_filter
+    }
+
+    /// For a body that is about to get a thread. Returns whether a filter has been added to the script.
+    pub fn show_breaks(&mut self, script: &mut Script) -> bool {
+        let needs_filter = !std::mem::replace(&mut self.shows_breaks, true);
+        if needs_filter {
+            script.wear(&filter::breaks(CODE..CODE + PAGE));
         }
         needs_filter
     }
@@ -91,6 +103,23 @@ impl Body {
     pub fn is_allocation(&self, nr: u64, args: &[u64; 6]) -> bool {
         self.allocations.doubtful_from.is_some()
             && ([SYS_brk, SYS_mprotect].contains(&(nr as i64)) || nr == SYS_mmap as u64 && !self.is_shared(args[0]))
+            || self.allocations.shows_breaks && nr == SYS_brk as u64
+    }
+
+    /// Whether a filter has stopped the thread at a `brk` that it can make by itself.
+    pub fn is_harmless_break(&mut self, tid: Pid) -> anyhow::Result<bool> {
+        if !self.allocations.shows_breaks || self.allocations.doubtful_from.is_some() {
+            return Ok(false);
+        }
+        let call = self.tracee(tid)?.registers()?;
+        Ok(call.orig_rax == SYS_brk as u64 && !self.awaits_bytes_past(call.args()[0]))
+    }
+
+    /// Whether a call at home has its buffer in the part of the heap that this break would cut off.
+    fn awaits_bytes_past(&self, new_break: u64) -> bool {
+        let start = new_break.min(USER_END).next_multiple_of(PAGE);
+        let parts = std::iter::successors(self.regions.at(start), |part| self.regions.at(part.range.end));
+        parts.last().is_some_and(|last| self.awaits_bytes_in(start..last.range.end))
     }
 
     /// Makes the call that the thread is about to, unless home has to.
@@ -105,6 +134,7 @@ impl Body {
             SYS_mmap if is_writable && flags & libc::MAP_NORESERVE as u64 == 0 => len,
             SYS_mprotect if is_writable => len,
             SYS_mremap => third.saturating_sub(len),
+            SYS_brk if self.awaits_bytes_past(address) => return self.refuse(tid, nr as u64, TAKES_BUFFER),
             SYS_brk => address.saturating_sub(Script::one(&tracee, SYS_brk, &[0]).await? as u64),
             _ => 0,
         };

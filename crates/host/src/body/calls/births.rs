@@ -3,6 +3,7 @@
 use anyhow::Context;
 use roam_abi::cpu::{Registers, words_of};
 use roam_faults::point;
+use roam_image::script::Script;
 use roam_image::{signal_stack, thread};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -111,6 +112,10 @@ impl Body {
         point("forking", self.pid).await;
         self.park(tid).await?;
         let (parent, session, pid) = (self.tracee(tid)?, self.session.clone(), self.pid);
+        let mut script = Script::default();
+        if birth.flags & THREAD != 0 && self.allocations.show_breaks(&mut script) {
+            script.run(&parent).await?;
+        }
         session.templates.give_up_pid(&session.fetcher, born);
         // Every body is a child of the zygote, and shares its descriptors.
         let kinship = if birth.flags & THREAD != 0 { VM | THREAD | SIGHAND } else { birth.flags & VM | PARENT };

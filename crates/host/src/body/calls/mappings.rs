@@ -206,8 +206,11 @@ impl Body {
             Duty::MapOver | Duty::MapFile => is_unwritable && flags & FIXED != 0,
             _ => false,
         };
-        takes_range
-            && self.threads.values().filter_map(|thread| thread.call()).any(|call| call.writes_to(&pages(address, len)))
+        takes_range && self.awaits_bytes_in(pages(address, len))
+    }
+
+    pub fn awaits_bytes_in(&self, range: Range<u64>) -> bool {
+        self.threads.values().filter_map(|thread| thread.call()).any(|call| call.writes_to(&range))
     }
 
     /// Whether a read has been packed as one that must fail, although its buffer is mapped and Linux looks only when the bytes come.

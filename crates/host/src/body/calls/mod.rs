@@ -180,9 +180,7 @@ impl Body {
             Route::Runner(duty) => duty,
         };
         match duty {
-            _ if self.takes_awaited_buffer(duty, &args) => {
-                self.refuse(tid, nr, "takes away the buffer of another thread's call")
-            }
+            _ if self.takes_awaited_buffer(duty, &args) => self.refuse(tid, nr, allocations::TAKES_BUFFER),
             Duty::Clock if self.must_await_second(nr) => self.put_off(tid, notice),
             Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, &notice).await? {
                 Some(EFAULT) if args[..2].iter().any(|arg| self.is_partly_shared::<libc::rusage>(*arg)) => {

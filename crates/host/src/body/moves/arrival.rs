@@ -193,6 +193,9 @@ impl Body {
         process::restore(&mut script, &state);
         guard_regions::restore(&mut script, image);
         self.allocations = Allocations::watch(&mut script, &limits, &image.state);
+        if image.threads.len() > 1 {
+            self.allocations.show_breaks(&mut script);
+        }
         for captured in &image.threads {
             if captured.tid != self.pid {
                 let caller = self
