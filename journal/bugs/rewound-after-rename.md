@@ -15,4 +15,4 @@ It waives only the paths that the call names, what lies under them, and their fo
 `tests/cases/rewound-after-rename`.
 
 ## Cost
-Paths are compared as text. A process that replaces a file which it is still owed, by a path through another link or `..`, ends by SIGPWR when it opens that again.
+Paths were at first compared as text, which caused [rewound-own-rename](rewound-own-rename.md).

@@ -20,4 +20,4 @@ Stopping at the second run's first effect was rejected: the clock has jumped, so
 
 ## Cost, and what is left
 A rewound process with such a mapping pays a `statx` for each file at each call, and is followed at home. That was not measured. It ends by SIGPWR whenever another changes that file in place, however much later.
-Programs, libraries and files under `/usr` are not looked at. See [rewound-other-status](rewound-other-status.md) for writable shared mappings.
+See [rewound-other-library](rewound-other-library.md) for installed files, and [rewound-other-status](rewound-other-status.md) for writable shared mappings.

@@ -8,7 +8,18 @@ One with a writable shared mapping, which has come home after its rewinding, loa
 
 ## Cause
 Answers to `stat` and `access` are not owed. Hosts give most of them unseen by home, and programs poll by them for changes that they expect.
-A writable shared mapping is owed only until the process stores to shared memory or comes home, since its own stores change the file's times just as another's do. No fix has been tried.
+A writable shared mapping is owed only until the process stores to shared memory or comes home, since its own stores change the file's times just as another's do.
 
-## State
-Open. `tests/cases/rewound-other-status` shows it, and is expected to fail.
+## Fix
+Each length that `stat` has given for a path is owed (`recovery/lengths.rs`). For a writable mapping the keeper sets an inotify watch: another's `write` raises an event, and the process's own stores do not.
+
+## Test
+`tests/cases/rewound-other-status`.
+
+## Cost
+Under `--recover`, a threaded guest's `stat` of a plain file goes home: 264 µs against 41, in one run on a busy machine. A process that watches a file grow by `stat` is no longer rewound.
+One that may have stored to a mapped file ends by SIGPWR at another's `write` to it, however much later.
+
+## What is left
+Whether a file exists, and its times, are not owed: programs wait for flag files that way, as most of the rewinding cases do, and all would be lost. Nor is `fstat` of an older descriptor, which hosts answer from their cache.
+Another's *store* to a writable mapping cannot be told from the process's own. `tests/cases/rewound-other-answer` shows the first, and is expected to fail.

@@ -9,5 +9,11 @@ It failed 2 runs of 2, and passed in one at b1890f55. It goes on if it renames w
 ## Cause
 By reading: the second run polls less often, so opens are still owed. `waive_name` in `recovery/inputs.rs` compares paths as they are written, and does not see that the process has changed this one itself.
 
-## State
-Open. `tests/cases/rewound-own-rename` shows it, and is expected to fail.
+## Fix
+Each step of an owed path that has the changed name is waived if its folder is the same inode.
+
+## Test
+`tests/cases/rewound-own-rename`.
+
+## Cost
+While paths are owed, each change of a name waits for a few lookups on another thread.

@@ -53,6 +53,9 @@ int main(int count, char **words) {
         case 'p': bad = pread(input, text, 5, 0) != 5; break;
         case 'w': bad = pwrite(input, "more\n", 5, 6) != 5; break;
         case 'm': mapping = mmap(NULL, 5, PROT_READ, MAP_PRIVATE, input, 0); break;
+        case 'X': mapping = mmap(NULL, 5, PROT_READ | PROT_EXEC, MAP_PRIVATE, input, 0); break;
+        case 'P': bad = pipe((int[2]){}); break;
+        case 'a': strcpy(text, access("input", F_OK) ? "other" : "first"); break;
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
         case 'T': mapping[5] = '!'; break;

@@ -172,6 +172,39 @@ pub fn reads_link(nr: u64) -> bool {
     [SYS_readlink, SYS_readlinkat].contains(&(nr as i64))
 }
 
+/// Where a call that asks for the status of a path puts that.
+pub fn status_buffer(nr: u64, &[_, second, third, fourth, fifth, _]: &[u64; 6]) -> Option<u64> {
+    match nr as i64 {
+        libc::SYS_stat | libc::SYS_lstat => Some(second),
+        libc::SYS_newfstatat if fourth as i32 & AT_EMPTY_PATH == 0 => Some(third),
+        libc::SYS_statx if third as i32 & AT_EMPTY_PATH == 0 => Some(fifth),
+        _ => None,
+    }
+}
+
+/// What such a call has told of a regular file.
+pub struct PlainFile {
+    pub device: u64,
+    pub inode: u64,
+    pub len: u64,
+}
+
+impl PlainFile {
+    pub fn in_status(nr: u64, status: &[u8]) -> Option<Self> {
+        use std::mem::offset_of;
+        let at = |offset: usize| Some(u64::from_le_bytes(*status.get(offset..)?.first_chunk()?));
+        let (mode, device, inode, len) = if nr == SYS_statx as u64 {
+            let major_and_minor = at(offset_of!(statx, stx_dev_major))?;
+            let device = makedev(major_and_minor as u32, (major_and_minor >> 32) as u32);
+            (offset_of!(statx, stx_mode), device, offset_of!(statx, stx_ino), offset_of!(statx, stx_size))
+        } else {
+            let device = at(offset_of!(stat, st_dev))?;
+            (offset_of!(stat, st_mode), device, offset_of!(stat, st_ino), offset_of!(stat, st_size))
+        };
+        (at(mode)? as u32 & S_IFMT == S_IFREG).then_some(Self { device, inode: at(inode)?, len: at(len)? })
+    }
+}
+
 /// Whether, after this call, the position of its descriptor no longer tells what has been read.
 pub fn jumps(nr: u64, &[_, offset, whence, ..]: &[u64; 6]) -> bool {
     match nr as i64 {

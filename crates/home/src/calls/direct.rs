@@ -73,6 +73,7 @@ pub struct Loan {
     pub accesses_left: u64,
     /// Set if its reads may be of files under /proc or of a signalfd, whose bytes the task has to amend.
     pub reads_views: bool,
+    pub may_be_rewound: bool,
     /// The job's count of changed files when it was made. `None` once it is closed.
     pub change_count: Option<u64>,
     pub descriptor_limit: Arc<DescriptorLimit>,
@@ -391,7 +392,8 @@ impl Loan {
             _ if result < 0 => false,
             _ if roam_abi::opens::is_open(nr) => true,
             libc::SYS_pidfd_getfd => true,
-            _ if self.threads.len() > 1 && table::exact::reads_link(nr) => true,
+            _ if self.may_be_rewound && table::exact::reads_link(nr) => true,
+            _ if self.may_be_rewound && table::exact::status_buffer(nr, args).is_some() => true,
             _ if self.threads.len() > 1 && signalled_thread(packet).is_some() => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),

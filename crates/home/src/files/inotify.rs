@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -32,9 +32,17 @@ pub enum Client {
     Cache,
     MappedFiles,
     Loans,
+    /// Has no queue: see `Tripwire`.
+    Tripwires,
 }
 
-const CLIENTS: usize = 3;
+const CLIENTS: usize = 4;
+
+/// Tells only whether a watch has had any event.
+pub struct Tripwire {
+    inotify: Arc<Inotify>,
+    watch: i32,
+}
 
 pub struct Event {
     pub watch: i32,
@@ -62,6 +70,7 @@ struct State {
     removed: HashSet<i32>,
     /// Each who is adding one holds a reference.
     adding: Arc<()>,
+    untripped: HashMap<i32, Weak<Tripwire>>,
 }
 
 impl Inotify {
@@ -93,13 +102,26 @@ impl Inotify {
         self.state.lock().wanted.get(&watch).is_some_and(|clients| clients[client as usize] != 0)
     }
 
-    pub fn remove(&self, client: Client, watch: i32) {
+    /// For a watch that has just been added for `Client::Tripwires`. `None` if its last user has removed it meanwhile.
+    pub fn tripwire(self: &Arc<Self>, watch: i32) -> Option<Arc<Tripwire>> {
         let mut state = self.state.lock();
+        state.wanted.get(&watch).filter(|clients| clients[Client::Tripwires as usize] != 0)?;
+        let known = state.untripped.entry(watch).or_default();
+        let tripwire = known.upgrade().unwrap_or_else(|| Arc::new(Tripwire { inotify: self.clone(), watch }));
+        *known = Arc::downgrade(&tripwire);
+        Some(tripwire)
+    }
+
+    pub fn remove(&self, client: Client, watch: i32) {
+        self.remove_client(&mut self.state.lock(), client, watch);
+    }
+
+    fn remove_client(&self, state: &mut State, client: Client, watch: i32) {
         let Some(clients) = state.wanted.get_mut(&watch) else { return };
         clients[client as usize] = 0;
         if *clients == [0; CLIENTS] {
             state.wanted.remove(&watch);
-            self.remove_watch(&mut state, watch);
+            self.remove_watch(state, watch);
         }
     }
 
@@ -162,6 +184,10 @@ impl Inotify {
                 }
             };
             for client in (0..wanted.len()).filter(|client| wanted[*client] & kind.bits() != 0) {
+                if client == Client::Tripwires as usize {
+                    state.untripped.retain(|other, _| *other != watch && !kind.contains(ReadFlags::QUEUE_OVERFLOW));
+                    continue;
+                }
                 let name = event.file_name().map(|name| name.to_bytes().to_vec());
                 state.queues[client].push(Event { watch, kind, name });
                 self.filled[client].notify_one();
@@ -175,6 +201,23 @@ impl Inotify {
             ready.clear_ready();
             drop(self.read());
             tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
+impl Tripwire {
+    /// By any call that has returned by now.
+    pub fn is_tripped(&self) -> bool {
+        !self.inotify.read().untripped.get(&self.watch).is_some_and(|known| std::ptr::eq(known.as_ptr(), self))
+    }
+}
+
+impl Drop for Tripwire {
+    fn drop(&mut self) {
+        let mut state = self.inotify.state.lock();
+        if state.untripped.get(&self.watch).is_none_or(|later| later.strong_count() == 0) {
+            state.untripped.remove(&self.watch);
+            self.inotify.remove_client(&mut state, Client::Tripwires, self.watch);
         }
     }
 }

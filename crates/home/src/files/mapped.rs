@@ -44,7 +44,7 @@ pub struct Identity {
 /// A file's status. Two that are equal and settled are of the same bytes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Version {
-    identity: Identity,
+    pub identity: Identity,
     pub len: u64,
     changed: (i64, u32),
     modified: (i64, u32),

@@ -46,6 +46,7 @@ pub const LARGEST_BYTES: u64 = 2 << 30;
 const MOST_REMEMBERED: usize = 4096;
 
 pub struct Files {
+    pub inotify: Arc<Inotify>,
     pub watches: Watches,
     pub sources: Sources,
     pub stores: Stores,
@@ -72,7 +73,8 @@ impl Files {
     pub fn new(inotify: Arc<Inotify>, is_for_replays: bool) -> Self {
         let (servers, known, sources, stores, invented, registry, audiences) = Default::default();
         Self {
-            watches: Watches::new(inotify),
+            watches: Watches::new(inotify.clone()),
+            inotify,
             servers,
             known,
             sources,

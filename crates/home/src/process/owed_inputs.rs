@@ -1,49 +1,77 @@
 //! Notes what a process reads while it could be rewound, and sees to it that it gets the same afterwards: see `recovery::inputs`.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::bail;
+use roam_abi::filter::changes_names;
 use roam_abi::opens::Open;
-use roam_abi::table::exact::{jumps, reads_link};
+use roam_abi::table::exact::{jumps, reads_link, status_buffer};
 use roam_protocol::Pid;
 use roam_protocol::access::Access;
 use roam_protocol::link::Request;
+use roam_protocol::marshal::Packet;
 
 use super::Process;
 use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead};
 use crate::recovery::links::Reading;
-use crate::recovery::{Log, descriptors};
+use crate::recovery::own_changes::{self, FileChange};
+use crate::recovery::{Log, descriptors, lengths};
 
 fn is_missing(result: i64) -> bool {
     [libc::ENOENT, libc::ENOTDIR, libc::EACCES].iter().any(|error| result == -i64::from(*error))
 }
 
+fn is_stored(path: &Path) -> bool {
+    !inputs::is_made_up(path) && !path.starts_with("/dev/fd")
+}
+
 impl Process {
     /// For a thread that has finished a call, natively or for its body. Fails if the process has had to end.
-    pub fn follow_inputs(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
+    pub async fn follow_inputs(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
         if result >= 0 {
-            self.waive_changed_names(tid, nr, args)?;
+            self.waive_changed_names(tid, nr, args).await?;
         }
         match Open::of(nr) {
             Some(open) => self.follow_input(tid, open, args, result),
             None if reads_link(nr) => self.follow_link(tid, nr, args, result),
+            None if result == 0 => self.follow_length(tid, nr, args),
             None => Ok(()),
         }
     }
 
     /// One thread cannot race, and is never rewound.
-    fn log_of_threads(&self) -> Option<Arc<Log>> {
+    pub fn log_of_threads(&self) -> Option<Arc<Log>> {
         self.recovery.start.as_ref().filter(|_| self.threads.len() > 1).map(|start| start.log.clone())
     }
 
     /// The first run had not got so far, and from now on these paths may lead elsewhere by its own doing.
-    fn waive_changed_names(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
-        if !self.program.owed_inputs.is_empty() && roam_abi::filter::changes_names(nr, args) {
-            for path in inputs::named_paths(&self.threads.at(tid)?.tracee, nr, args) {
-                self.program.owed_inputs.waive_name(&path);
+    async fn waive_changed_names(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
+        if !self.program.owed_inputs.is_empty() && changes_names(nr, args) {
+            let tracee = &self.threads.at(tid)?.tracee;
+            for path in inputs::named_paths(tracee, nr, args) {
+                Box::pin(own_changes::waive_name(&mut self.program.owed_inputs, &tracee.task()?, path)).await;
             }
         }
+        Ok(())
+    }
+
+    fn is_owed_anything(&self) -> bool {
+        !self.program.owed_inputs.mapped.is_empty() || !self.program.owed_inputs.is_empty()
+    }
+
+    fn follow_length(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
+        let Some(buffer) = status_buffer(nr, args) else { return Ok(()) };
+        let (log, tracee) = (self.log_of_threads(), &self.threads.at(tid)?.tracee);
+        if log.is_none() && self.program.owed_inputs.lengths.is_empty() {
+            return Ok(());
+        }
+        let path = inputs::named_paths(tracee, nr, args).pop().filter(|path| is_stored(path));
+        let Some((path, (file, len))) = path.zip(lengths::in_answer(tracee, nr, buffer)?) else { return Ok(()) };
+        if !self.program.owed_inputs.lengths.settle(&path, file, len) {
+            return self.lose_for_input(&path);
+        }
+        log.filter(|_| len > 0).inspect(|log| log.effects().note_length(&path, len));
         Ok(())
     }
 
@@ -54,8 +82,9 @@ impl Process {
             return Ok(());
         }
         let (tracee, buffer) = (&self.threads.at(tid)?.tracee, if nr == libc::SYS_readlink as u64 { 1 } else { 2 });
-        let is_stored = |path: &PathBuf| !inputs::is_made_up(path) && !path.starts_with("/dev/fd");
-        let Some(path) = inputs::named_paths(tracee, nr, args).pop().filter(is_stored) else { return Ok(()) };
+        let Some(path) = inputs::named_paths(tracee, nr, args).pop().filter(|path| is_stored(path)) else {
+            return Ok(());
+        };
         let target = if result > 0 { tracee.read(args[buffer], result as usize)? } else { Vec::new() };
         let (reading, owed) = (Reading { path, room: args[buffer + 1] as u32 as usize }, &mut self.program.owed_inputs);
         let has_changed = match owed.links.take(&reading) {
@@ -71,7 +100,7 @@ impl Process {
 
     fn follow_input(&mut self, tid: Pid, open: Open, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
         let (log, is_missing) = (self.log_of_threads(), is_missing(result));
-        let is_followed = log.is_some() || !self.program.owed_inputs.is_empty();
+        let is_followed = log.is_some() || self.is_owed_anything();
         if !is_followed || result < 0 && !is_missing {
             return Ok(());
         }
@@ -88,7 +117,7 @@ impl Process {
         let version = is_plain.then(|| inputs::cached_version(&task, descriptor).ok()).flatten();
         let owed = &mut self.program.owed_inputs;
         if !open.only_reads(args) {
-            version.inspect(|file| owed.waive(file));
+            version.inspect(|file| owed.waive(file.identity, false));
             return Ok(());
         }
         // A program that asks `lstat` first does not read what is no longer a link.
@@ -116,31 +145,41 @@ impl Process {
     }
 
     /// Before each call, by which it might act on what it has read. Fails if the process has had to end.
-    pub fn check_owed_inputs(&mut self, request: &Request) -> anyhow::Result<()> {
-        match request {
-            Request::Packet(call) => self.review_inputs(Some((call.nr(), *call.args())), call.has_buffer_in_place()),
-            Request::Access(Access::Read(_), _) => self.review_inputs(None, false),
-            Request::Access(Access::Word(change), _) => self.review_inputs(None, change.bits != 0),
-            other => self.review_inputs(None, matches!(other, Request::Access(..))),
+    pub async fn check_owed_inputs(&mut self, request: &Request) -> anyhow::Result<()> {
+        if !self.is_owed_anything() {
+            return Ok(());
         }
+        Box::pin(self.review_inputs()).await?;
+        let may_store = match request {
+            Request::Packet(call) => {
+                Box::pin(self.expect_call(Pid(self.any_thread()?.tid()), call.nr(), call.args(), Some(call))).await?;
+                call.has_buffer_in_place()
+            }
+            Request::Access(Access::Read(_), _) => false,
+            Request::Access(Access::Word(change), _) => change.bits != 0,
+            other => matches!(other, Request::Access(..)),
+        };
+        if may_store {
+            self.program.owed_inputs.mapped.note_stores();
+        }
+        Ok(())
     }
 
-    fn review_inputs(&mut self, call: Option<(u64, [u64; 6])>, may_store: bool) -> anyhow::Result<()> {
-        use libc::{
-            SYS_fallocate, SYS_ftruncate, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile, SYS_write, SYS_writev,
-        };
-        const WRITES: [i64; 10] = [
-            libc::SYS_fsetxattr,
-            libc::SYS_fremovexattr,
-            SYS_write,
-            SYS_writev,
-            SYS_pwrite64,
-            SYS_pwritev,
-            SYS_pwritev2,
-            SYS_sendfile,
-            SYS_ftruncate,
-            SYS_fallocate,
-        ];
+    /// The same for a thread that is entering a call at home. If that fails, the call is not made.
+    pub async fn check_owed_inputs_at_entry(&mut self, tid: Pid) -> anyhow::Result<()> {
+        if !self.is_owed_anything() || !self.role.is_native() {
+            return Ok(());
+        }
+        let tracee = self.thread(tid)?.tracee.clone();
+        let call = tracee.registers()?;
+        self.waive_changed_names(tid, call.orig_rax, &call.args()).await?;
+        self.program.owed_inputs.mapped.note_stores();
+        Box::pin(self.review_inputs()).await.inspect_err(|_| _ = tracee.set_registers(call.outside_call()))?;
+        Box::pin(self.expect_call(tid, call.orig_rax, &call.args(), None)).await
+    }
+
+    async fn review_inputs(&mut self) -> anyhow::Result<()> {
+        self.job.files.watches.catch_up();
         if self.program.owed_inputs.is_empty() {
             return Ok(());
         }
@@ -148,34 +187,32 @@ impl Process {
         if let Some(start) = &self.recovery.start {
             owed.distrust_positions(|descriptor| start.log.effects().has_jumped(descriptor));
         }
-        // Its own stores cannot be told from another's.
-        owed.mapped.retain(|input| !(input.takes_stores && may_store));
-        if let Some(name) = owed.review_mapped(&task) {
+        if let Some(name) = owed.mapped.review(&task, &self.job.files).await {
             return self.lose_for_input(&name);
         }
-        if let Some(descriptor) = owed.review_reads(&task) {
-            return self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?);
+        match owed.review_reads(&task) {
+            Some(descriptor) => self.lose_for_input(&task.read_link(&format!("fd/{descriptor}"))?),
+            None => Ok(()),
         }
-        match call {
-            Some((nr, [descriptor, ..])) if WRITES.contains(&(nr as i64)) => {
-                inputs::cached_version(&task, descriptor as i32).iter().for_each(|file| owed.waive(file))
-            }
-            Some((nr, args)) if jumps(nr, &args) => owed.distrust_positions(|descriptor| descriptor == args[0] as i32),
-            _ => {}
-        }
-        Ok(())
     }
 
-    /// The same for a thread that is entering a call at home. If that fails, the call is not made.
-    pub fn check_owed_inputs_at_entry(&mut self, tid: Pid) -> anyhow::Result<()> {
-        if self.program.owed_inputs.is_empty() || !self.role.is_native() {
-            return Ok(());
-        }
-        let tracee = self.thread(tid)?.tracee.clone();
-        let call = tracee.registers()?;
-        self.waive_changed_names(tid, call.orig_rax, &call.args())?;
-        self.review_inputs(Some((call.orig_rax, call.args())), true)
-            .inspect_err(|_| _ = tracee.set_registers(call.outside_call()))
+    /// The thread is about to make this call, which has come in a packet unless the process is at home.
+    async fn expect_call(&mut self, tid: Pid, nr: u64, args: &[u64; 6], packet: Option<&Packet>) -> anyhow::Result<()> {
+        let (tracee, owed) = (&self.threads.at(tid)?.tracee, &mut self.program.owed_inputs);
+        owed.distrust_positions(|descriptor| jumps(nr, args) && descriptor == args[0] as i32);
+        let change = FileChange::of(nr, args).filter(|change| change.path.is_some() || !owed.is_empty());
+        let Some(FileChange { descriptor, path, keeps_bytes }) = change else { return Ok(()) };
+        let path = path.and_then(|at| match packet {
+            Some(packet) => inputs::from_root(tracee, args, descriptor, packet.text_at(at)?),
+            None => inputs::whole_path(tracee, args, descriptor, at),
+        });
+        let task = tracee.task()?;
+        let file = match path {
+            Some(path) => own_changes::file_at(&task, path).await,
+            None => descriptor.and_then(|at| Some(inputs::cached_version(&task, args[at] as i32).ok()?.identity)),
+        };
+        file.inspect(|file| owed.waive(*file, keeps_bytes));
+        Ok(())
     }
 
     fn lose_for_input(&mut self, path: &Path) -> anyhow::Result<()> {

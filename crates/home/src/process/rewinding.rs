@@ -5,7 +5,6 @@
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use roam_abi::cpu::{SignalInfo, signal_bit};
@@ -31,11 +30,10 @@ use crate::recovery::descriptors::{self, Descriptors, SharedChannels};
 use crate::recovery::effects::{NUDGE, Origin, ThreadOrigin, is_nudge};
 use crate::recovery::inputs::{self, OwedInputs};
 use crate::recovery::jvm_counters::JvmCounters;
-use crate::recovery::mapped_inputs::MappedInput;
+use crate::recovery::mapped_inputs::{MappedInput, OwedMappings};
+use crate::recovery::own_changes::SERVER_PATIENCE;
+use crate::recovery::own_pipes::OwnPipes;
 use crate::trace::saved_call::SavedCall;
-
-/// Files whose servers take longer to answer may have changed.
-const SERVER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Process {
     /// For a process that is frozen in this image, and shares the positions of `unshared` with no other. One thread cannot race.
@@ -51,10 +49,12 @@ impl Process {
             Some((captured.tid, ThreadOrigin { mask, is_nudge_pending, call, entry: thread.entry }))
         };
         let leader = &self.threads.get(&self.pid)?.tracee;
+        let descriptors = Descriptors::of(&leader.task().ok()?, &unshared(), &self.recovery.shared_channels)?;
         Some(Origin {
             threads: image.threads.iter().map(origin_of).collect::<Option<_>>()?,
             handled: handled_signals(self.pid).ok()?,
-            descriptors: Descriptors::of(&leader.task().ok()?, &unshared(), &self.recovery.shared_channels)?,
+            pipes: OwnPipes::watch(&leader.task().ok()?, descriptors.own_channels(), &self.job.files.inotify),
+            descriptors,
             mapped: MappedInput::all_of(&leader.task().ok()?, image).ok()?,
             jvm_counters: JvmCounters::of(&self.job.files, leader),
         })
@@ -75,7 +75,7 @@ impl Process {
     pub async fn try_rewinding(&mut self, log: &Log) -> anyhow::Result<bool> {
         let mut origin = if self.halt().await.is_ok() { self.confirm_origin(log)? } else { None };
         if let Some(confirmed) = &origin {
-            match self.confirm_inputs(confirmed, log).await {
+            match Box::pin(self.confirm_inputs(confirmed, log)).await {
                 Some(inputs) => self.program.owed_inputs = inputs,
                 None => origin = None,
             }
@@ -119,19 +119,23 @@ impl Process {
         }
         let is_seen = self.job.watches_reads.get() && !(paths.is_empty() && reads.is_empty());
         (!is_seen && paths.add_all(&earlier.paths) && links.add_all(&earlier.links)).then_some(())?;
+        let mut lengths = log.effects().lengths();
+        lengths.add_all(&earlier.lengths).then_some(())?;
         reads.extend(earlier.reads.iter().filter(|read| origin.descriptors.kind(read.descriptor).is_some()));
-        let mut owed = OwedInputs { paths, reads, links, mapped: origin.mapped.clone() };
+        let (copies, may_read) = (&self.role.deputy()?.copies, !self.job.watches_reads.get());
+        let mapped = OwedMappings::confirm(&task, &self.job.files, origin.mapped.clone(), copies, may_read).await?;
+        let mut owed = OwedInputs { paths, reads, links, lengths, mapped };
         owed.distrust_positions(has_jumped);
         let open = owed.reads.iter().map(|it| Some((task.descriptor_place(it.descriptor).ok()?.into(), it.version)));
-        let mapped = owed.mapped.iter_mut().map(|input| Some((input.find(&task)?.0, input.version)));
-        let (files, root) = (open.chain(mapped).collect::<Option<Vec<_>>>()?, task.follow("root").ok()?);
+        let (pipes, pid) = (origin.pipes.clone(), self.pid);
+        let (files, root) = (open.collect::<Option<Vec<_>>>()?, task.follow("root").ok()?);
         let look = spawn_blocking(move || {
             let is_unchanged = |(place, before): &(OwnedFd, Version)| {
                 private_mounts::status(place, AtFlags::STATX_FORCE_SYNC)
                     .is_ok_and(|now| Version::of(now).stamp() == before.stamp())
             };
-            (files.iter().all(is_unchanged) && owed.paths.are_unchanged(&root) && owed.links.are_unchanged(&root))
-                .then_some(owed)
+            let are_names_unchanged = owed.paths.are_unchanged(&root) && owed.links.are_unchanged(&root);
+            (are_names_unchanged && files.iter().all(is_unchanged) && pipes.are_unreached(pid)).then_some(owed)
         });
         timeout(SERVER_PATIENCE, look).await.ok()?.ok()?
     }

@@ -107,6 +107,10 @@ impl Descriptors {
         self.kinds.get(&number).copied()
     }
 
+    pub fn own_channels(&self) -> impl Iterator<Item = i32> {
+        self.kinds.iter().filter(|(_, kind)| **kind == Kind::OwnChannel).map(|(number, _)| *number)
+    }
+
     pub fn read_only_files(&self) -> impl Iterator<Item = i32> {
         self.files.iter().filter(|(_, file)| file.is_read_only).map(|(number, _)| *number)
     }

@@ -24,8 +24,10 @@ use tokio::time::Instant;
 use super::descriptors::{Descriptors, Kind};
 use super::inputs::Inputs;
 use super::jvm_counters::JvmCounters;
+use super::lengths::Lengths;
 use super::links::{Links, Reading};
 use super::mapped_inputs::MappedInput;
+use super::own_pipes::OwnPipes;
 use crate::files::mapped::Version;
 use crate::trace::interrupted::{Entry, Interrupted};
 use crate::trace::views::is_read;
@@ -41,6 +43,7 @@ pub struct Origin {
     /// The signals that have a handler. One that is for one use only is gone after it.
     pub handled: u64,
     pub descriptors: Descriptors,
+    pub pipes: OwnPipes,
     pub mapped: Vec<MappedInput>,
     pub jvm_counters: Option<JvmCounters>,
 }
@@ -86,6 +89,7 @@ struct Footprint {
     read: HashSet<i32>,
     inputs: Inputs,
     links: Links,
+    lengths: Lengths,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -134,6 +138,10 @@ impl Effects {
 
     pub fn links(&self) -> Links {
         self.stored.links.clone()
+    }
+
+    pub fn lengths(&self) -> Lengths {
+        self.stored.lengths.clone()
     }
 
     pub fn has_jumped(&self, descriptor: i32) -> bool {
@@ -241,6 +249,12 @@ impl Effects {
         });
     }
 
+    pub fn note_length(&mut self, path: &Path, len: u64) {
+        self.judge("a look at a file whose length has changed", |footprint| {
+            footprint.latest_effect.is_none() && !footprint.lengths.add(path, len, 1)
+        });
+    }
+
     /// Its host has answered reads, and does not say through which descriptors.
     pub fn note_cached_reads(&mut self) {
         for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
@@ -288,6 +302,7 @@ impl Footprint {
             read: HashSet::new(),
             inputs: Inputs::default(),
             links: Links::default(),
+            lengths: Lengths::default(),
         }
     }
 

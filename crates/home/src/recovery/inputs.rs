@@ -3,7 +3,7 @@
 //! Once a program has opened its input, its user may put the next run's in that place. So a process is rewound only if each
 //! path still leads to the same bytes, and from then on it is *owed* them until it has read them for the second time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{CStr, OsStr};
 use std::fs::File;
 use std::io;
@@ -18,9 +18,10 @@ use roam_os::task::Task;
 use roam_os::tracee::Tracee;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, openat2};
 
+use super::lengths::Lengths;
 use super::links::Links;
-use super::mapped_inputs::MappedInput;
-use crate::files::mapped::Version;
+use super::mapped_inputs::OwedMappings;
+use crate::files::mapped::{Identity, Version};
 
 pub const MOST_PATHS: usize = 4096;
 
@@ -43,7 +44,8 @@ pub struct OwedInputs {
     pub paths: Inputs,
     pub reads: Vec<OwedRead>,
     pub links: Links,
-    pub mapped: Vec<MappedInput>,
+    pub lengths: Lengths,
+    pub mapped: OwedMappings,
 }
 
 #[derive(Clone, Copy)]
@@ -55,13 +57,14 @@ pub struct OwedRead {
 }
 
 impl OwedInputs {
+    /// But for installed files that nobody has touched.
     pub fn is_empty(&self) -> bool {
         self.paths.is_empty() && !self.need_every_call()
     }
 
     /// Whether it is not enough to see the process's opens and its changes of names.
     pub fn need_every_call(&self) -> bool {
-        !(self.reads.is_empty() && self.links.is_empty() && self.mapped.is_empty())
+        !(self.reads.is_empty() && self.links.is_empty() && self.lengths.is_empty()) || self.mapped.need_every_call()
     }
 
     /// Only their close settles the reads from these descriptors.
@@ -74,26 +77,26 @@ impl OwedInputs {
         let is_affected = |path: &Path| path.starts_with(changed) || changed.parent() == Some(path);
         self.paths.0.retain(|path, input| !is_affected(path) && !is_affected(&input.name));
         self.links.waive_under(changed);
+        self.lengths.waive_under(changed);
     }
 
-    /// Returns the name of a mapped file that has changed, and forgets those that are no longer mapped.
-    pub fn review_mapped(&mut self, process: &Task) -> Option<PathBuf> {
-        let mut changed = None;
-        self.mapped.retain_mut(|input| {
-            let Some((_, now)) = input.find(process) else { return false };
-            if now.stamp() != input.version.stamp() {
-                changed = Some(input.name.clone());
-            }
-            true
-        });
-        changed
+    /// The owed paths, and the folders on their way, that end in this name.
+    pub fn steps_named(&self, name: &OsStr) -> HashSet<PathBuf> {
+        let opened = self.paths.0.iter().flat_map(|(path, input)| [path, &input.name]);
+        let steps = opened.chain(self.links.paths()).chain(self.lengths.paths()).flat_map(|path| path.ancestors());
+        steps.filter(|step| step.file_name() == Some(name)).map(Path::to_owned).collect()
     }
 
     /// The process is changing this file itself, which is no loss to it.
-    pub fn waive(&mut self, file: &Version) {
-        self.reads.retain(|read| !read.version.is_of_same_file(file));
-        self.mapped.retain(|input| !input.version.is_of_same_file(file));
-        self.paths.0.retain(|_, input| !input.version.is_of_same_file(file));
+    pub fn waive(&mut self, file: Identity, keeps_bytes: bool) {
+        self.reads.retain(|read| read.version.identity != file);
+        self.paths.0.retain(|_, input| input.version.identity != file);
+        if keeps_bytes {
+            self.mapped.waive_times(file);
+        } else {
+            self.mapped.waive(file);
+            self.lengths.waive(file);
+        }
     }
 
     /// Returns the descriptor of one that has changed, and otherwise forgets those that are settled.
@@ -188,7 +191,12 @@ pub fn named_paths(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<PathBuf> {
 pub fn whole_path(thread: &Tracee, args: &[u64; 6], folder: Option<usize>, path: usize) -> Option<PathBuf> {
     let mut bytes = vec![0; libc::PATH_MAX as usize];
     let len = thread.read_some(args[path], &mut bytes);
-    let path = Path::new(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()));
+    from_root(thread, args, folder, CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes())
+}
+
+/// The same for a path that has been read.
+pub fn from_root(thread: &Tracee, args: &[u64; 6], folder: Option<usize>, path: &[u8]) -> Option<PathBuf> {
+    let path = Path::new(OsStr::from_bytes(path));
     let start = match folder.map(|at| args[at] as i32) {
         _ if path.is_absolute() => return Some(path.to_owned()),
         None | Some(libc::AT_FDCWD) => "cwd".to_owned(),

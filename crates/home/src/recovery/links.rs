@@ -45,6 +45,10 @@ impl Links {
         if *count == 0 { self.0.remove(reading).map(|(target, _)| target) } else { Some(target.clone()) }
     }
 
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.0.keys().map(|link| &link.path)
+    }
+
     pub fn any_leads_to(&self, path: &Path) -> bool {
         self.0.keys().any(|link| path.starts_with(&link.path))
     }

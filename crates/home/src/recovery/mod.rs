@@ -6,8 +6,11 @@ pub mod descriptors;
 pub mod effects;
 pub mod inputs;
 pub mod jvm_counters;
+pub mod lengths;
 pub mod links;
 pub mod mapped_inputs;
+pub mod own_changes;
+pub mod own_pipes;
 mod store;
 pub mod watchdog;
 

@@ -130,6 +130,14 @@ impl Packet {
         (self.relative_args & 1 << arg != 0).then(|| path.to_bytes())
     }
 
+    /// The text that an argument points at, without its NUL.
+    pub fn text_at(&self, arg: usize) -> Option<&[u8]> {
+        (self.relative_args & 1 << arg != 0).then_some(())?;
+        let at = self.inputs.spans.iter().position(|span| u64::from(span.offset) == self.args[arg])?;
+        let start = self.inputs.spans[..at].iter().map(|span| span.len as usize).sum();
+        Some(std::ffi::CStr::from_bytes_until_nul(self.inputs.bytes.get(start..)?).ok()?.to_bytes())
+    }
+
     /// For an argument that is a pointer.
     pub fn is_null(&self, arg: usize) -> bool {
         self.relative_args & 1 << arg == 0 && self.args[arg] == 0

@@ -39,12 +39,14 @@ impl Process {
             && self.threads.values().all(|thread| thread.kept_file.is_none());
         let change_count = self.job.files.watches.change_count().filter(|_| is_quiet)?;
         let (segment, since_ns) = (self.role.deputy()?.segment.clone(), monotonic_ns());
+        let may_be_rewound = self.log_of_threads().is_some();
         let threads = self.threads.iter_mut().filter_map(|(tid, it)| Some(LentThread::new(*tid, it.slot.take()?)));
         let loan = Loan {
             threads: threads.collect(),
             tally: self.record.tally.get(),
             accesses_left: self.program.sharing.allowance(),
             reads_views: self.program.views.is_reader || self.filters.has_signalfd,
+            may_be_rewound,
             change_count: Some(change_count),
             descriptor_limit: self.record.descriptor_limit.clone(),
             wakeup: self.record.wakeup.clone(),

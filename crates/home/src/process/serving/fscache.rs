@@ -63,6 +63,9 @@ impl Process {
     pub fn hand_over_descriptors(&mut self, was_away: bool) {
         // Its last seeks on the host may not have been heard of.
         self.program.owed_inputs.distrust_positions(|_| was_away);
+        if !was_away {
+            self.program.owed_inputs.mapped.note_stores();
+        }
         let unshared = match self.record.live() {
             None => return self.survey_descriptors(true),
             Some(_) if was_away => std::mem::take(&mut self.record.facts.borrow_mut().unshared),

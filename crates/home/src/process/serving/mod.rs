@@ -56,7 +56,7 @@ impl Process {
             }
         }
         self.review_deputys_niceness(&call);
-        self.check_owed_inputs(&call.request)?;
+        self.check_owed_inputs(&call.request).await?;
         let (tid, is_held) = (call.tid, self.record.is_held_here());
         match &call.request {
             Request::Packet(packet) if spare::shows_own(packet) => self.record.dismiss_spare().await?,

@@ -111,7 +111,7 @@ impl Process {
             Status::Signal(signal) => self.on_signal(tid, signal),
             Status::Seccomp => match thread.tracee.filter_data()? {
                 filter::OWN_STOP => {
-                    self.check_owed_inputs_at_entry(tid)?;
+                    self.check_owed_inputs_at_entry(tid).await?;
                     self.on_watched_call(tid).await
                 }
                 filter::STRICT_STOP => self.on_forbidden_call(tid),
@@ -121,7 +121,7 @@ impl Process {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
                 self.program.views.calls_to_follow = self.program.views.calls_to_follow.saturating_sub(1);
                 self.thread(tid)?.drop_kept_file();
-                self.check_owed_inputs_at_entry(tid)?;
+                self.check_owed_inputs_at_entry(tid).await?;
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;

@@ -169,7 +169,7 @@ impl Process {
     /// The result that a finished call would have had natively. After an error, it must be made again at home.
     pub async fn amend_call(&mut self, tid: Pid, nr: u64, args: [u64; 6], result: i64) -> anyhow::Result<i64> {
         let may_read = self.program.views.is_reader || self.role.is_native();
-        self.follow_inputs(tid, nr, &args, result)?;
+        self.follow_inputs(tid, nr, &args, result).await?;
         match nr as i64 {
             _ if result < 0 => {}
             _ if is_open(nr) => self.note_descriptor(tid, result as i32).await,

@@ -1,6 +1,7 @@
 //! Calls that only ask, about a path or about the caller. The runner answers them from the leased view, or else repeats what the
 //! deputy has said to the same packet under leases.
 
+use roam_abi::table::exact::{PlainFile, reads_link, status_buffer};
 use roam_abi::table::{self, Arg};
 use roam_image::window::Window;
 use roam_os::seccomp::Notice;
@@ -123,9 +124,12 @@ impl Body {
         answer: &Answer,
         is_leased: bool,
     ) -> bool {
-        // Threads may be rewound, and for that home has to know the links that they have read.
-        if self.session.is_logged && self.threads.len() > 1 && table::exact::reads_link(notice.nr) && answer.result > 0
-        {
+        // Threads may be rewound, and for that home has to know the links and the lengths that they have been told.
+        let is_owed = match status_buffer(notice.nr, &notice.args) {
+            Some(_) => PlainFile::in_status(notice.nr, answer.outputs.bytes()).is_some(),
+            None => reads_link(notice.nr) && answer.result > 0,
+        };
+        if self.session.is_logged && self.threads.len() > 1 && is_owed {
             return false;
         }
         let memory = self.threads.get(&tid).map(|thread| Window { thread: thread.tracee(), regions: None });
