@@ -10,5 +10,11 @@ It failed 3 runs of 3. The same program is right without roam, and under roam at
 ## Cause
 By reading: `Window::writable` (`image/src/window.rs`) goes by a mapping's rights, so pages past the file's end pass for usable and the call is not sent home. The deputy reads everything. The runner cannot write it all, and answers EFAULT (`host/src/body/calls/mod.rs`).
 
-## State
-Open. `tests/cases/read-past-mapped-end` shows it, and is expected to fail.
+## Fix
+The runner reads the last byte of a buffer that lies in a file's mapping. If that faults, the buffer counts as ending at the first page that does.
+
+## Test
+`tests/cases/read-past-mapped-end`.
+
+## Cost
+One more read of the body's memory for each call with such a buffer.

@@ -10,5 +10,11 @@ It failed 3 runs of 3. It is right without roam, at home, and away while the tmp
 ## Cause
 By reading: a return writes the changed pages into the deputy's mapping, which first faults in the file's own page. For a hole on tmpfs that takes room. Natively the store would have taken it while there was some. No canary has, since home is not told of the `mprotect`. `moving/retries.rs` gives up after 20 s.
 
-## State
-Open. `tests/cases/return-to-full-tmpfs` shows it, and is expected to fail.
+## Fix
+That of [sparse-map-fills-tmpfs](sparse-map-fills-tmpfs.md): the process does not leave with such a mapping.
+
+## Test
+`tests/cases/return-to-full-tmpfs`. It now maps the file after its move, which would otherwise be refused.
+
+## Cost
+The same.

@@ -10,5 +10,11 @@ It failed 3 runs of 3. It is right without roam, at home, and away with a file o
 ## Cause
 By reading: `Canary::new` (`os/src/canary.rs`) writes a mark to every page of the keeper's own mapping. On tmpfs each such fault allocates the file's page, which stays allocated even if the canary fails.
 
-## State
-Open. `tests/cases/sparse-map-fills-tmpfs` shows it, and is expected to fail.
+## Fix
+No host gets a copy of a file that has holes on a tmpfs that is short of room, since natively even a load takes room there. Refusing them on every tmpfs kept `changing_files` at home, as it would any program with a small scratch file. Leaving the holes unmarked was rejected: that leads to [return-to-full-tmpfs](return-to-full-tmpfs.md).
+
+## Test
+`tests/cases/sparse-map-fills-tmpfs`.
+
+## Cost
+A process that maps such a file privately stays at home. On a roomy tmpfs the holes are still filled, and one that fills up later can still cost a return.

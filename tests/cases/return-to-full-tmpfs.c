@@ -10,8 +10,8 @@ enum { MB = 1 << 20 };
 int main(int count, char **arguments) {
     int file = creat("small/table", 0644), output = creat("small/output", 0644);
     if (ftruncate(file, MB) || close(file)) return 2;
-    char *table = mmap(NULL, MB, PROT_READ, MAP_PRIVATE, open("small/table", O_RDONLY), 0);
     await_move();
+    char *table = mmap(NULL, MB, PROT_READ, MAP_PRIVATE, open("small/table", O_RDONLY), 0);
     if (mprotect(table, MB, PROT_READ | PROT_WRITE)) return 2;
     memset(table, 7, MB);
     for (int left = atoi(arguments[1]); left > 0 && write(output, table, MB) > 0; left--) {}

@@ -110,10 +110,22 @@ impl Mapped {
 
     /// If it is shared memory, and so has no disk behind it: how much of it has no page yet.
     pub fn unfilled_memory_bytes(&self) -> Option<u64> {
-        const BLOCK_BYTES: u64 = 512;
         let name = self.name();
         let is_named = |start: &&str| name.as_os_str().as_encoded_bytes().starts_with(start.as_bytes());
         ["/dev/zero ", "/dev/shm/", "/memfd:", "/SYSV"].iter().find(|start| is_named(start))?;
+        self.hole_bytes()
+    }
+
+    /// Whether the first touch of a mapped page can take room that is short, as that of a hole does on a small tmpfs.
+    pub fn grows_by_faults(&self) -> bool {
+        self.server.hides_mapped_writes()
+            && !self.is_memfd()
+            && self.hole_bytes().is_some_and(|bytes| bytes > 0)
+            && self.is_in_the_way()
+    }
+
+    fn hole_bytes(&self) -> Option<u64> {
+        const BLOCK_BYTES: u64 = 512;
         let (flags, wanted) = (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE | StatxFlags::BLOCKS);
         let status = statx(&**self.place, "", flags, wanted).ok()?;
         Some(status.stx_size.saturating_sub(status.stx_blocks * BLOCK_BYTES))

@@ -97,6 +97,11 @@ impl Files {
         let version = file.version().await.with_context(|| doing("looking at"))?;
         ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
         ensure!(version.len <= LARGEST_BYTES, "it maps {}, which is too large to copy", file.name().display());
+        ensure!(
+            !file.grows_by_faults(),
+            "it maps {}, whose holes take room on tmpfs as it touches them",
+            file.name().display()
+        );
         ensure!(!self.sources.are_full(), "its job maps more files than its keeper has descriptors for");
         let (known, held, len) = self.watch(file, version).await.with_context(|| doing("watching"))?;
         if let Some(rest) = file.local_version().and_then(|version| version.rest_of_tick()) {

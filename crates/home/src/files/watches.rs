@@ -84,6 +84,7 @@ impl Watches {
     /// Counts any writer as a change, as a shared mapping needs. That takes a watch, and a file that has no writer now.
     pub async fn guard(&self, file: &Mapped) -> Option<Arc<Held>> {
         let Some(version) = file.local_version() else { return self.guard_on_server(file).await };
+        (!file.grows_by_faults()).then_some(())?;
         let opening = file.with_open(|opened| Ok(!may_have_writers(&opened)));
         file.server.unless_stalled(0, opening).await.ok()?.then_some(())?;
         let watch = self.add(file, version, WatchFlags::OPEN).await.ok()?;

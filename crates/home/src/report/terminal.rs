@@ -1,7 +1,7 @@
 //! Telling a user that a process is lost, and where and why; what limits a job; and how a long job has ended.
 //!
 //! The job's own descriptors are never touched, so its files and pipes get nothing of roam's. The line goes to the
-//! process's controlling terminal, as one from `write`(1) would, and to nobody if it has none.
+//! terminal at which the job was started, as one from `write`(1) would, and to nobody once that controls none of its processes.
 
 use roam_os::locked::Locked;
 use roam_protocol::local::KeeperSpec;
@@ -52,21 +52,28 @@ impl Terminal {
         self.remembered.replace(find(first).ok());
     }
 
-    fn open_for(&self, pid: Pid) -> io::Result<File> {
+    /// The job's terminal, if it still controls one of these.
+    fn open_for(&self, pids: impl Iterator<Item = Pid>) -> Option<File> {
         // A terminal that is stopped or full must not hold up the loss.
         let flags = OFlags::WRONLY | OFlags::NONBLOCK;
-        match &*self.remembered.borrow() {
-            Some(path) if device_of(pid) == self.device => reopen(path, flags),
-            _ => reopen(find(pid)?, flags),
+        let open = |pid| match &*self.remembered.borrow() {
+            Some(path) => reopen(path, flags),
+            None => reopen(find(pid)?, flags),
+        };
+        self.device.filter(|_| !self.is_quiet)?;
+        pids.take(MOST_LOOKS).filter(|pid| device_of(*pid) == self.device).find_map(|pid| open(pid).ok())
+    }
+
+    fn tell(&self, pids: impl Iterator<Item = Pid>, line: &str) {
+        if self.open_for(pids).is_none_or(|mut terminal| terminal.write(line.as_bytes()).is_err()) {
+            tracing::debug!(line, "no terminal was told");
         }
     }
 
     /// Has the job's terminal open for as long as it controls one of the job's processes.
     pub fn keep_open(&self, processes: &Processes) {
         if self.device.is_some() && !self.is_quiet {
-            let pids = processes.all().into_iter().map(|record| record.pid).take(MOST_LOOKS);
-            self.open
-                .replace(pids.filter(|pid| device_of(*pid) == self.device).find_map(|pid| self.open_for(pid).ok()));
+            self.open.replace(self.open_for(pids_of(processes)));
         }
     }
 
@@ -107,9 +114,7 @@ impl Terminal {
             timeline.command()
         );
         let line = format!("\r{}\r\n", printable(&line));
-        if let Err(error) = self.open_for(record.pid).and_then(|mut it| it.write(line.as_bytes())) {
-            tracing::debug!(%error, "no terminal was told of a loss");
-        }
+        self.tell([record.pid].into_iter().chain(pids_of(processes)), &line);
     }
 
     /// Tells the job's terminal that the job needs more memory than any node has for it.
@@ -119,12 +124,12 @@ impl Terminal {
 
     /// `words` go on from "job N".
     pub fn warn(&self, processes: &Processes, words: &str) {
-        let line = format!("\rroam: job {} {words}\r\n", self.job);
-        let first = processes.all().first().map(|record| record.pid).filter(|_| !self.is_quiet);
-        if let Some(Err(error)) = first.map(|pid| self.open_for(pid)?.write(line.as_bytes())) {
-            tracing::debug!(%error, "no terminal was told that the job {words}");
-        }
+        self.tell(pids_of(processes), &format!("\rroam: job {} {words}\r\n", self.job));
     }
+}
+
+fn pids_of(processes: &Processes) -> impl Iterator<Item = Pid> {
+    processes.all().into_iter().map(|record| record.pid)
 }
 
 fn device_of(pid: Pid) -> Option<u64> {
