@@ -3,6 +3,8 @@
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:/usr/sbin:/sbin
 # Tests lose hundreds of processes, of which this terminal need not hear.
 export ROAM_QUIET = 1
+# A failed test names its line, and a backtrace would bury that.
+export RUST_BACKTRACE = 0
 # Tests that this machine cannot run list themselves here.
 export ROAM_NOT_RUN = $(CURDIR)/target/not-run
 

@@ -62,7 +62,7 @@ pub struct GuestJob<'a> {
     pub granted_bytes: u64,
 }
 
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 struct Setting {
     weight: u32,
     cpus: Vec<usize>,
@@ -271,7 +271,8 @@ impl Guests {
         if !jobs.is_empty() {
             settings.push((all.as_path(), Setting { limit_bytes: self.limit_bytes, ..Setting::default() }));
         }
-        for ((user, jobs), limit_bytes) in users.into_iter().zip(memory_limits(&memories, total_bytes, 0)) {
+        let limits = self.users_limits(&users.keys().copied().collect::<Vec<_>>(), &memories, total_bytes);
+        for ((user, jobs), limit_bytes) in users.into_iter().zip(limits) {
             let weight = (weight_of(&jobs) / most * MOST_WEIGHT as f32) as u32;
             settings.push((user, Setting { weight, cpus: Vec::new(), limit_bytes }));
             let limits = memory_limits(&memories_of(&jobs), limit_bytes, AMPLE_ROOM_BYTES);
@@ -283,6 +284,25 @@ impl Guests {
         settings
             .sort_by_key(|(name, new)| self.applied.get(*name).is_some_and(|old| new.limit_bytes > old.limit_bytes));
         settings.into_iter().for_each(|(name, setting)| self.apply(name, setting));
+    }
+
+    /// Lowers the limits that are to fall. Some cannot fall all the way yet, and the others then rise by that much less.
+    fn users_limits(&mut self, users: &[&Path], memories: &[Memory], total_bytes: u64) -> Vec<u64> {
+        let (mut limits, mut excess_bytes) = (memory_limits(memories, total_bytes, 0), 0);
+        for (user, &limit_bytes) in users.iter().zip(&limits) {
+            if let Some(old) = self.applied.get(*user).filter(|old| old.limit_bytes > limit_bytes).cloned() {
+                self.apply(user, Setting { limit_bytes, ..old });
+                excess_bytes += self.applied[*user].limit_bytes - limit_bytes;
+            }
+        }
+        let margin_bytes = total_bytes / MARGIN_DIVISOR / users.len().max(1) as u64;
+        for ((user, memory), limit_bytes) in users.iter().zip(memories).zip(&mut limits) {
+            let old_bytes = self.applied.get(*user).map_or(0, |old| old.limit_bytes);
+            let cut_bytes =
+                limit_bytes.saturating_sub(old_bytes.max(memory.least_limit(margin_bytes))).min(excess_bytes);
+            (*limit_bytes, excess_bytes) = (*limit_bytes - cut_bytes, excess_bytes - cut_bytes);
+        }
+        limits
     }
 
     /// What these jobs can have together. On a full node the kernel would choose among all of them too, so that is less
@@ -395,8 +415,7 @@ fn memory_limits(parts: &[Memory], total_bytes: u64, least_room_bytes: u64) -> V
         let room_bytes = (free_bytes / count).max(shared_bytes.min(least_room_bytes));
         // Rounded, so that the cgroup is not written to for every page.
         let step = (room_bytes / 16).next_power_of_two();
-        let least_bytes = part.granted_bytes.saturating_add(margin_bytes / count).max(part.held_bytes);
-        (part.held_bytes.saturating_add(room_bytes) / step * step).max(least_bytes)
+        (part.held_bytes.saturating_add(room_bytes) / step * step).max(part.least_limit(margin_bytes / count))
     };
     if count == 1 { vec![total_bytes] } else { parts.iter().map(limit).collect() }
 }
@@ -417,6 +436,10 @@ impl Memory {
     fn plus(self, other: Self) -> Self {
         let granted_bytes = self.granted_bytes.saturating_add(other.granted_bytes);
         Self { granted_bytes, held_bytes: self.held_bytes.saturating_add(other.held_bytes) }
+    }
+
+    fn least_limit(self, margin_bytes: u64) -> u64 {
+        self.granted_bytes.saturating_add(margin_bytes).max(self.held_bytes)
     }
 
     fn is_over(self) -> bool {
