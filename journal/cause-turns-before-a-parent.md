@@ -27,4 +27,4 @@ On a keeper that is short of a core, for as long as a lost process is unreaped a
 of a process whose task sleeps do not take turns. A keeper that has its cores pays one look at a flag for each turn.
 
 ## What remains
-This widens the margin and proves no bound. A parent that is away still makes several round trips for each child, so `slow-reaper` stays marked. Only `make check-promises` tests these changes.
+This widens the margin and proves no bound. A parent that is away still makes several round trips for each child, so `slow-reaper` stayed marked until ab1195a1. Only `make check-promises` tests these changes.

@@ -16,4 +16,4 @@ Each wait is several round trips, and the parent's deputy waits for a core in ea
 Bringing such a parent home at once is the likeliest cure. It has not been tried, for lack of time.
 
 ## Test
-`tests/cases/slow-reaper`, which is expected to fail.
+`tests/cases/slow-reaper`. It was expected to fail until ab1195a1, which took its mark off.

@@ -60,7 +60,7 @@ pub struct Settings {
     /// When guests may come, like "mon-fri 19:00-07:00,sat-sun" [default: always]
     #[arg(long, value_name = "PERIOD", value_delimiter = ',')]
     pub hours: Vec<Period>,
-    /// What sends guests away [default: load]
+    /// What sends guests away [default: keyboard]
     #[arg(long, value_name = "WHAT")]
     pub yield_to: Option<YieldTo>,
     /// Where Prometheus finds /metrics, or `off` [default: 127.0.0.1:7627]
@@ -76,7 +76,7 @@ pub struct Settings {
     /// Behave as if the CPU had only these features, written like the baseline
     #[arg(long, value_name = "FEATURES")]
     pub cpu_features: Option<CpuFeatures>,
-    /// Move this home's processes only when a user asks
+    /// Move this home's processes only when a user asks, or their host is drained
     #[arg(long)]
     pub manual: bool,
     /// Run this home's jobs as with `roam run --recover`, unless they say --no-recover
