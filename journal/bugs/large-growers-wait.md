@@ -16,7 +16,7 @@ It is judged by all that the job could have at home. Each turn still needs 16 MB
 A queue that stands still can fill four fifths of its home. Running processes that then outgrow their siblings wait for a host.
 
 ## What is left
-A queue that is larger than that, or whose size no sibling has shown, waits for cores. One of 5 GB or more first waits for a minute.
+A queue that is larger than that, or whose size no sibling has shown, waits for cores. One of 5 GB or more first waits for a minute. Part of that was [mended later](largest-growers-wait.md).
 
 ## Attacks
 A second engineer ran other servers on the same two nodes of 2 GB, once each. No process was killed in any run.

@@ -280,8 +280,7 @@ impl Scheduler {
     fn grant_allocation(&mut self, now: Duration, pid: Pid) {
         self.count_home(now, pid);
         holds::grant_allocation(now, &mut self.table, &self.sites[&Destination::Home], pid);
-        let home = &self.sites[&Destination::Home];
-        self.table.get_mut(pid).into_iter().for_each(|(process, _)| turns::grant_allocation(process, home));
+        turns::grant_allocation(&mut self.table, &self.sites[&Destination::Home], pid);
     }
 
     /// Whether home has room for all that has been allocated there and is about to be touched.
@@ -586,7 +585,9 @@ impl Scheduler {
 
     /// Those that run at home. Commands that began after `since` are left out, unless home is nearly full.
     pub fn to_sample(&self, since: Duration) -> Vec<Pid> {
-        let is_running = |process: &Process| process.runs_at_home() || (process.is_home() && process.has_turn());
+        let is_running = |process: &Process| {
+            process.runs_at_home() || (process.is_home() && process.has_turn()) || process.is_filling()
+        };
         let has_room = self.sites[&Destination::Home].room_bytes() > ROOM_FOR_COMMANDS_BYTES;
         let is_spared = |process: &Process| {
             has_room

@@ -107,6 +107,11 @@ impl Pledge {
         if self.window.0 >= self.grew.0 + RESERVING { self.bytes() - self.call.bytes() } else { 0 }
     }
 
+    /// What a call that has begun has yet to fill.
+    pub fn filling_bytes(&self) -> u64 {
+        if self.has_call_begun { self.call.bytes() } else { 0 }
+    }
+
     fn paced_bytes(&self) -> u64 {
         self.untouched_bytes.min(self.reach_bytes)
     }

@@ -294,6 +294,11 @@ impl Process {
         if is_held || self.is_stopped { 0 } else { self.meter.pledge.bytes() }
     }
 
+    /// Whether it is in a large read at home, which goes on although it is held.
+    pub fn is_filling(&self) -> bool {
+        self.is_home() && self.meter.pledge.filling_bytes() > 0
+    }
+
     /// Whether it has begun its work, be that only since the last sample, and is not just waiting for its children.
     pub fn has_begun(&self) -> bool {
         match self.role {

@@ -230,6 +230,9 @@ impl Table {
         let Some((process, kinds)) = self.get_mut(pid) else { return };
         let (kind, cpu_before) = (&mut kinds[process.kind], process.meter.cpu());
         if process.held_for().is_some() && !process.has_turn() {
+            if process.is_filling() {
+                process.meter.observe(sample, core_fraction);
+            }
             return;
         }
         let bytes_before = process.meter.own_bytes();

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 
 use super::claims::Sites;
@@ -32,8 +33,8 @@ const STEP_BYTES: u64 = 16 << 20;
 const SPARE_PER_BYTE: u64 = 3;
 /// While the queue moves, what its processes take will have to cross the link. So they get a thirtieth of the link's speed.
 const BYTES_PER_SECOND: f32 = 4e6;
-/// It moves if its oldest process has left it within the first of these times, plus as long as the link would need for the
-/// queue's growth, or within the second. Any queue stands still while its job's first wave computes, so a dear one waits longer.
+/// It moves if its oldest process has left it within half the time that the link would need for the queue's growth, kept
+/// within these limits. Any queue stands still while its job's first wave computes, so a dear one waits longer.
 const MOVING: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
 /// Each that falls asleep in its turn makes room for one more at a time, up to this many.
 const MOST_EXTRA: u32 = 256;
@@ -41,6 +42,10 @@ const MOST_EXTRA: u32 = 256;
 const FIRST_STARTS: (u32, Duration) = (32, Duration::from_secs(10));
 /// In this time home makes the first of them alone, and hosts take those for which they have a core.
 const HOSTS_LEAD: Duration = Duration::from_secs(2);
+/// In so much CPU time most programs have set their handlers and said that they are ready, which others may be waiting for.
+const SET_UP: Duration = Duration::from_secs(1);
+/// A queue is short with so many processes for each of home's cores.
+const SHORT_QUEUE: u32 = 16;
 /// A process of which its host says nothing keeps the next from its turn for this long.
 const SILENCE: Duration = Duration::from_secs(1);
 
@@ -51,7 +56,7 @@ pub(super) struct Turns {
     /// Until when the turns so far have used up their CPU time, and their memory.
     rests_until: Duration,
     grows_after: Duration,
-    /// The oldest process in the queue, and since when it has been that.
+    /// The process that was the oldest in the queue when that last moved, and when that was.
     front: Option<(Birth, Duration)>,
 }
 
@@ -66,7 +71,11 @@ struct Terms<'a> {
     is_moving: bool,
     /// The queue stands still, and home has room for all of it at the size of its siblings. That is granted bit by bit, as it is used.
     may_all_grow: bool,
+    /// Those that compute at home have stopped growing, so nobody has a better use for its last memory.
+    is_home_settled: bool,
     is_home_idle: bool,
+    /// The queue is short and has not moved for a moment, so its processes set themselves up side by side, as they would natively.
+    may_all_set_up: bool,
 }
 
 impl Turns {
@@ -85,13 +94,16 @@ impl Turns {
         if chosen.is_empty() && now >= self.rests_until {
             chosen = self.choose(now, table, &terms, awake);
         }
+        let sets_up = |it: &Process| is_due(now, it) && terms.sets_up(it, table) && terms.has_memory(it, table);
+        chosen.extend(table.processes.iter().filter(|(_, process)| sets_up(process)).map(|(birth, _)| *birth));
         for birth in &chosen {
-            let Some(process) = table.processes.get_mut(birth) else { continue };
+            let Some(process) = table.processes.get_mut(birth).filter(|process| !process.has_turn()) else { continue };
             process.meter.restart(process.threads(&table.kinds));
             process.turn.begin(now, process.meter.cpu());
             orders.push(Order::Release(process.pid));
         }
-        awake > 0 || !chosen.is_empty()
+        let is_setting_up = |it: &Process| it.has_turn() && !it.sleeps_in_turn() && terms.sets_up(it, table);
+        awake > 0 || !chosen.is_empty() || table.processes.values().any(is_setting_up)
     }
 
     /// Those that have gone longest without a turn, as far as there is room beside the turns that are `awake`.
@@ -116,22 +128,24 @@ impl Turns {
     fn terms<'a>(&mut self, now: Duration, table: &Table, sites: &'a Sites, slots: Option<u32>) -> Terms<'a> {
         let waiting = || table.processes.iter().filter(|(_, process)| is_waiting(process) && !process.sleeps_in_turn());
         let front = waiting().next().map(|(birth, _)| *birth);
-        self.front = front.map(|front| self.front.filter(|(before, _)| *before == front).unwrap_or((front, now)));
+        let unmoved = self.front.filter(|(before, _)| waiting().any(|(birth, _)| birth == before));
+        self.front = unmoved.or(front.map(|front| (front, now)));
         let growth_bytes = waiting()
             .map(|(_, process)| process.growth_bytes(&table.kinds))
             .fold(table.backlog.growth_bytes(&table.kinds), u64::saturating_add);
-        let moving = (MOVING.0 + Duration::from_secs_f32(growth_bytes as f32 / LINK_BYTES_PER_SECOND)).min(MOVING.1);
+        let moving =
+            Duration::from_secs_f32(growth_bytes as f32 / LINK_BYTES_PER_SECOND / 2.0).clamp(MOVING.0, MOVING.1);
         let is_moving = self.front.is_some_and(|(_, since)| now < since + moving);
         let home = &sites[&Destination::Home];
         let idle_cores = home.cores() as f32 - home.usage.load;
         let cores = slots.map_or(SHARES.1, |slots| idle_cores.max(SHARES.0 * slots.max(1) as f32));
+        let count = waiting().count() + table.backlog.count();
+        let busy = || table.processes.values().filter(|process| process.is_busy());
         Terms {
             sites,
             cores,
             slots,
-            length: ROUND
-                .mul_f32(cores / (waiting().count() + table.backlog.count()).max(1) as f32)
-                .clamp(LENGTHS.0, LENGTHS.1),
+            length: ROUND.mul_f32(cores / count.max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
             taken_bytes: table
                 .processes
                 .values()
@@ -139,25 +153,33 @@ impl Turns {
                 .fold(table.backlog.grown_bytes, u64::saturating_add),
             is_moving,
             may_all_grow: !is_moving && growth_bytes < home.spare_bytes(true),
+            // If none computes, `stall` gives that memory to one process at a time.
+            is_home_settled: busy().next().is_some()
+                && busy().all(|it| !it.is_home() || it.meter.has_stopped_growing()),
             is_home_idle: idle_cores >= 0.5,
+            may_all_set_up: count <= (SHORT_QUEUE * slots.unwrap_or(0)) as usize
+                && !is_wide(sites, slots)
+                && self.front.is_some_and(|(_, since)| now >= since + PATIENCE),
         }
     }
 
-    /// Returns how many are left that are not asleep.
+    /// Returns how many are left that are neither asleep nor setting themselves up.
     fn end(&mut self, now: Duration, table: &mut Table, terms: &Terms, orders: &mut Vec<Order>) -> u32 {
         let births = table.processes.iter().filter(|(_, process)| process.turn.under_way.is_some());
-        let with_memory: Vec<_> = births.map(|(birth, process)| (*birth, terms.has_memory(process, table))).collect();
+        let with_memory: Vec<_> =
+            births.map(|(birth, it)| (*birth, terms.has_memory(it, table), terms.sets_up(it, table))).collect();
         let mut awake = 0;
-        for (birth, has_memory) in with_memory {
+        for (birth, has_memory, sets_up) in with_memory {
             let Some(process) = table.processes.get_mut(&birth) else { continue };
             let (is_asleep, is_sampled) = (process.sleeps_in_turn(), process.turn.is_sampled());
-            let is_cut_short = !is_waiting(process)
-                || if is_asleep { terms.sites[&process.place].pressure().is_some() } else { !has_memory };
+            let is_cut_short =
+                !is_waiting(process) || !has_memory && (!is_asleep || terms.sites[&process.place].pressure().is_some());
             let Some(turn) = &mut process.turn.under_way else { continue };
             let (cpu, bytes) =
                 (process.meter.cpu().saturating_sub(turn.cpu), process.turn.grown_bytes - turn.grown_bytes);
             if cpu >= terms.length || bytes >= STEP_BYTES {
-                process.turn.run_out();
+                process.turn.run_out(cpu);
+                let cpu = if sets_up { Duration::ZERO } else { cpu };
                 self.charge(now, terms, cpu, if process.turn.grows == Some(true) { bytes } else { 0 });
             } else if is_cut_short {
                 process.turn.under_way = None;
@@ -168,7 +190,7 @@ impl Turns {
                     orders.push(Order::Release(process.pid));
                 }
                 let is_silent = !is_sampled && process.turn.last.is_some_and(|began| now >= began + SILENCE);
-                awake += u32::from(!is_asleep && !is_silent);
+                awake += u32::from(!is_asleep && !is_silent && !sets_up);
                 continue;
             }
             orders.push(Order::Hold(process.pid));
@@ -192,9 +214,7 @@ impl Terms<'_> {
     /// later than the first. So at first those that no host has taken are made side by side.
     fn first_starts(&self, now: Duration, table: &Table) -> Vec<Birth> {
         let do_hosts_wait = self.sites.iter().any(|(place, site)| *place != Destination::Home && site.idle_cores() > 0);
-        // Those of a job with that many cores would only take home's from the keeper, for which all its hosts wait.
-        let most = FIRST_STARTS.0 * self.slots.unwrap_or(0);
-        let is_wide = self.sites.values().map(Site::cores).sum::<u32>() > most;
+        let (most, is_wide) = (most_side_by_side(self.slots), is_wide(self.sites, self.slots));
         let is_first = |process: &Process| {
             let is_homebound = table.kinds[process.kind].venue != Venue::Hosts;
             let from = process.since + if is_homebound { Duration::ZERO } else { HOSTS_LEAD };
@@ -210,6 +230,10 @@ impl Terms<'_> {
             .collect()
     }
 
+    fn sets_up(&self, process: &Process, table: &Table) -> bool {
+        self.may_all_set_up && process.is_home() && process.turn.cpu < SET_UP && !self.is_paced(process, table)
+    }
+
     /// A heavy start would be made at home in any case.
     fn is_paced(&self, process: &Process, table: &Table) -> bool {
         self.is_moving && may_grow(process, table) && !(self.is_home_idle && process.has_heavy_start(&table.kinds))
@@ -219,14 +243,34 @@ impl Terms<'_> {
         let is_provided_for = self.may_all_grow && is_like_siblings(process, table);
         let is_limited = may_grow(process, table) && !is_provided_for;
         let kept_bytes = if is_limited { SPARE_PER_BYTE.saturating_mul(self.taken_bytes) } else { 0 };
-        has_room(process, &self.sites[&process.place], kept_bytes)
+        let site = &self.sites[&process.place];
+        let may_take_last = is_provided_for && self.is_home_settled && process.is_home();
+        has_room(process, site, kept_bytes) || (may_take_last && fits_in_last_memory(process, site, 0))
     }
 }
 
-/// Ends the turn of a process that is stopped at an allocation, unless home has room for that.
-pub(super) fn grant_allocation(process: &mut Process, home: &Site) {
-    if !has_room(process, home, 0) {
-        process.turn.under_way = None;
+fn most_side_by_side(slots: Option<u32>) -> u32 {
+    FIRST_STARTS.0 * slots.unwrap_or(0)
+}
+
+/// Turns side by side in a job with that many cores would only take home's from the keeper, for which all its hosts wait.
+fn is_wide(sites: &Sites, slots: Option<u32>) -> bool {
+    sites.values().map(Site::cores).sum::<u32>() > most_side_by_side(slots)
+}
+
+fn fits_in_last_memory(process: &Process, home: &Site, kept_bytes: u64) -> bool {
+    let room_bytes = home.spare_bytes(true).min(home.room_for_return()).saturating_sub(home.others_pledged_bytes());
+    room_bytes > process.meter.pledge.bytes().saturating_add(kept_bytes)
+}
+
+/// Ends the turn of a process that is stopped at an allocation, unless home has room for that beside the reads that
+/// have begun in other turns.
+pub(super) fn grant_allocation(table: &mut Table, home: &Site, pid: Pid) {
+    let Some(process) = table.get(pid).filter(|process| process.turn.under_way.is_some()) else { return };
+    let others = table.processes.values().filter(|other| other.pid != pid && other.is_home() && is_waiting(other));
+    let filling_bytes = others.map(|other| other.meter.pledge.filling_bytes()).fold(0, u64::saturating_add);
+    if !has_room(process, home, filling_bytes) && !fits_in_last_memory(process, home, filling_bytes) {
+        table.get_mut(pid).into_iter().for_each(|(process, _)| process.turn.under_way = None);
     }
 }
 
