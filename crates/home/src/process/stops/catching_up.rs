@@ -49,7 +49,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(900);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A person is waiting for these, so they never wait for longer.
 const KEYS: [i32; 2] = [libc::SIGINT, libc::SIGQUIT];
-/// Real-time signals are not put aside, since they have to stay in order with those behind them.
+/// Real-time signals have to stay in order with those behind them, so only fatal ones are put aside.
 const FIRST_REAL_TIME: i32 = 32;
 /// The most signals that are put aside in one turn, which a fast timer would otherwise keep going for ever.
 const MOST_SIGNALS: usize = 32;
@@ -68,6 +68,8 @@ pub struct CatchUp {
     under_way: Option<Box<UnderWay>>,
     /// A call that is being skipped, and the registers with which its thread is to leave it.
     skipped: Option<Box<(Pid, Registers)>>,
+    /// A thread whose `sigwaitinfo` may take a signal that was sent again.
+    taker: Option<Pid>,
 }
 
 /// How far a hold has put the process behind a native one.
@@ -144,6 +146,7 @@ impl CatchUp {
     pub fn follows(&self, tid: Pid) -> bool {
         self.under_way.as_ref().is_some_and(|it| it.tid == tid)
             || self.skipped.as_ref().is_some_and(|call| call.0 == tid)
+            || self.taker == Some(tid)
     }
 
     pub fn next_look(&self) -> Option<Instant> {
@@ -164,6 +167,9 @@ impl CatchUp {
         if let Some(it) = self.under_way.as_mut().filter(|it| it.tid.0 == thread.tid() && !it.has_news) {
             it.has_news = fresh_files::has_found_one(thread, &thread.registers()?, it.sent_after);
         }
+        if self.taker.take_if(|tid| tid.0 == thread.tid()).is_some() {
+            restore_taken(thread)?;
+        }
         self.skipped.take_if(|call| call.0.0 == thread.tid()).map_or(Ok(()), |call| thread.set_registers(call.1))
     }
 }
@@ -176,14 +182,23 @@ fn as_resent(info: SignalInfo) -> SignalInfo {
     copy
 }
 
+fn as_first_sent(mut info: SignalInfo) -> Option<SignalInfo> {
+    let word = std::mem::take(&mut info.0[SPARE_WORD]);
+    ((info.code(), word >> 32) == (libc::SI_QUEUE, u64::from(*RESENT))).then(|| info.with(word as i32, info.errno()))
+}
+
+/// For a thread that is leaving `sigwaitinfo`, which makes no stop for its signal.
+fn restore_taken(thread: &Tracee) -> io::Result<()> {
+    let call = thread.registers()?;
+    let (has_taken, address) =
+        (call.call() == Some(libc::SYS_rt_sigtimedwait as u64) && call.result() > 0, call.args()[1]);
+    let info = thread.read_words(address).ok().filter(|_| has_taken).map(SignalInfo).and_then(as_first_sent);
+    info.map_or(Ok(()), |info| thread.write_words(address, &info.0))
+}
+
 /// For a thread that has stopped for a signal. Makes one that was sent again look as it did at first, and says whether it is one.
 pub fn restore_resent(thread: &Tracee) -> io::Result<bool> {
-    let mut info = thread.signal_info()?;
-    let word = std::mem::take(&mut info.0[SPARE_WORD]);
-    if (info.code(), word >> 32) != (libc::SI_QUEUE, u64::from(*RESENT)) {
-        return Ok(false);
-    }
-    thread.set_signal_info(info.with(word as i32, info.errno())).map(|()| true)
+    as_first_sent(thread.signal_info()?).map_or(Ok(false), |info| thread.set_signal_info(info).map(|()| true))
 }
 
 impl Process {
@@ -221,6 +236,9 @@ impl Process {
         let has_waited = !is_napping && (is_asleep || !is_key && has_listened(&tracee)?);
         let is_due = !is_behind || is_full || has_waited || !can_wait(info, action, group);
         if is_due || group != self.pid || !self.begin_catching_up_for(tid, action) {
+            if let Some(earlier) = self.catch_up.under_way.as_mut().and_then(|it| it.swap_for_earlier(info)) {
+                tracee.set_signal_info(earlier)?;
+            }
             self.catch_up.debt = Debt::None;
             return self.end_catching_up().map(|()| false);
         }
@@ -397,6 +415,12 @@ impl Process {
         let Some(it) = self.catch_up.under_way.as_mut().filter(|it| it.tid == tid) else { return Ok(()) };
         let tracee = self.threads.at(tid)?.tracee.clone();
         let registers = tracee.registers()?;
+        for info in it.take_blocked_real_time(&tracee, &registers) {
+            tracee.queue_signal(self.pid.0, &as_resent(info), false)?;
+        }
+        if registers.call() == Some(libc::SYS_rt_sigtimedwait as u64) {
+            self.catch_up.taker = Some(tid);
+        }
         let result = match (it.step(&tracee, &registers)?, &mut it.stage) {
             (Step::Loads, Stage::Running { loaded_at_ns, .. }) => {
                 *loaded_at_ns = cpu_ns(tid);
@@ -466,6 +490,12 @@ fn is_fatal(action: Action) -> bool {
     matches!(action, Action::Terminate | Action::DumpCore)
 }
 
+fn signals_blocked_by(thread: &Tracee, call: &Registers) -> u64 {
+    let [how, set, ..] = call.args();
+    let blocks = call.call() == Some(libc::SYS_rt_sigprocmask as u64) && how as i32 != libc::SIG_UNBLOCK && set != 0;
+    if blocks { thread.read_words(set).map_or(0, |[signals]| signals) } else { 0 }
+}
+
 fn is_in_state(tid: Pid, states: &[&str]) -> bool {
     Fields::of(tid.0, "status").is_ok_and(|status| status.all("State").next().is_some_and(|it| states.contains(&it)))
 }
@@ -489,12 +519,30 @@ fn is_nap(thread: &Tracee, registers: &Registers, limit: Duration) -> bool {
 fn fatal_among(signals: u64, process: Pid) -> u64 {
     let Ok(status) = Fields::of(process.0, "status") else { return signals };
     let is_fatal = |signal: &i32| is_fatal(Action::of(&status, *signal));
-    (1..FIRST_REAL_TIME).filter(|signal| signals & signal_bit(*signal) != 0).filter(is_fatal).map(signal_bit).sum()
+    (1..=64).filter(|signal| signals & signal_bit(*signal) != 0).filter(is_fatal).map(signal_bit).sum()
 }
 
 impl UnderWay {
     fn all_signals(&self) -> u64 {
         self.signals.iter().fold(0, |all, info| all | signal_bit(info.signal()))
+    }
+
+    /// A real-time signal that is due must not overtake one of its number that has been put aside.
+    fn swap_for_earlier(&mut self, due: SignalInfo) -> Option<SignalInfo> {
+        let is_earlier = |info: &SignalInfo| info.signal() == due.signal() && due.signal() >= FIRST_REAL_TIME;
+        let earlier = self.signals.remove(self.signals.iter().position(is_earlier)?);
+        self.signals.push_back(due);
+        earlier
+    }
+
+    /// Those that this call is about to block have to be back in the kernel's queue before later ones gather there.
+    fn take_blocked_real_time(&mut self, thread: &Tracee, call: &Registers) -> VecDeque<SignalInfo> {
+        let blocked = signals_blocked_by(thread, call);
+        let is_blocked =
+            |info: &SignalInfo| info.signal() >= FIRST_REAL_TIME && blocked & signal_bit(info.signal()) != 0;
+        let (taken, left) = self.signals.drain(..).partition(is_blocked);
+        self.signals = left;
+        taken
     }
 
     fn time_left(&self) -> Duration {
@@ -519,8 +567,8 @@ impl UnderWay {
             SYS_execve | SYS_rt_sigaction => Step::Loads,
             SYS_mmap if args[3] & MAP_ANONYMOUS as u64 == 0 => Step::Loads,
             // A signal for a process group would miss a child that is born now, and shells block signals to fork.
-            SYS_rt_sigprocmask if args[0] as i32 != SIG_UNBLOCK && args[1] != 0 => {
-                let [blocked] = thread.read_words(args[1]).unwrap_or_default();
+            SYS_rt_sigprocmask => {
+                let blocked = signals_blocked_by(thread, registers);
                 let survivable = blocked & self.all_signals() & !self.signals_that_are_fatal(self.tid);
                 if survivable == 0 { Step::GoesOn } else { Step::Skip(-ERESTARTNOINTR) }
             }
@@ -546,7 +594,9 @@ fn can_wait(info: SignalInfo, action: Action, process: Pid) -> bool {
         libc::SI_USER | libc::SI_QUEUE => info.sender() != process.0,
         code => code == libc::SI_KERNEL && !info.is_fault(),
     };
-    is_from_outside && info.signal() < FIRST_REAL_TIME && !matches!(action, Action::Ignore | Action::Stop)
+    is_from_outside
+        && (info.signal() < FIRST_REAL_TIME || is_fatal(action))
+        && !matches!(action, Action::Ignore | Action::Stop)
 }
 
 fn has_listened(thread: &Tracee) -> io::Result<bool> {
