@@ -15,3 +15,14 @@ A large newborn's move no longer counts against its link once it has taken 2 s a
 Eleven were looked into. In each a held process's own move lasted for 20 s or more, as a rule to or by way of a host with a tenth of the others' link.
 The cure is to call off such a move and send the process elsewhere, for which placement has no order. Real hosts can change their feeder, which the model's cannot.
 One of the 19, and two of the 11, instead ran a host of 1 GB out of memory. That was not looked into.
+
+## Calling a move off, which was not kept
+A held process's move to a host was given up once, after 10 s and twice its expected time, and other hosts were asked first. Then 12 of the 240 storms failed, against 18 before.
+
+| storms | what kept the node idle |
+|---|---|
+| 7 | home's link counted as full of other moves, in some of them moves to a slow host. The promise exempts a full link, and the simulator's check does not |
+| 4 | one move lasted for about 30 s or more all the same |
+| 1 | nothing: a host ran out of memory |
+
+On a network that is slow everywhere, the rule would throw away 10 s of every such move. Placement has to know each host's link first, and it keeps one speed for the whole job.

@@ -29,11 +29,19 @@ Two runs of four hung, against two of five without the change, on four cores. Th
 
 By joblib's code, 24 messages through three places use up seven tries even if every worker is ready, and the other seven cover a first stall of only 127 ms.
 
+### The fourth attempt, which was kept
+All three had tried to speed up the late workers. But 22 starts on one core take 12 s however they are arranged, and the two workers that hosts had taken did all the work in 3 s. It is the early ones that have to wait.
+
+A process that execs with four or more pipes beyond its standard streams is taken for a pool's worker (`sched/src/job/pools.rs`). None of a pool leaves home before all have started, and until then they have turns side by side without rests.
+That ends when none is loading any more and one computes, when home runs short of memory, or after 25 s, for the promise of 30 s. It is not done for pools of up to four more workers than home has cores, or over 32 for each.
+
+It passed both runs on cores that were only partly busy. Beside a compiler, with native runs of 25 and 34 s, both hung.
+
 ## Test
-`tests/cases/joblib-exit-hangs`. It keeps its mark until it has been repeated often enough.
+`tests/cases/pool-starts-in-step`. `tests/cases/joblib-exit-hangs` keeps its mark, since it still fails on a machine that is too slow for those 25 s.
 
 ## Cost
-The first worker of such a job is ready later: as late as natively, and by 10 s at most.
+The first worker of such a job is ready as late as natively. Hosts stay idle meanwhile, for up to 25 s, also for `multiprocessing` pools that use `spawn` and would not have hung. Each exec costs a look at up to 16 descriptors, which was not timed.
 
 ## Attacks
 A second reader read the fix and found nothing, but tried no other programs.

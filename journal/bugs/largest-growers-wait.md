@@ -17,6 +17,8 @@ All in `sched/src/job/turns.rs`.
 - If it is short and has not moved for a second, each process has its first second of CPU time without rests, side by side with the others.
 - If all of a standing queue fits, and the running processes at home have stopped growing, turns may use home's last memory.
 
+At first only the servers had that last right. In one run under load all twelve got ready and the job did not end. By reading, its shell or a `sleep` had been held for memory meanwhile, so processes of up to 16 MB now have it too.
+
 More turns at once means more large reads at once, which no hold stops. So an allocation in a turn now needs room beside the reads that have begun in other turns.
 
 ## Test
@@ -30,3 +32,7 @@ A short queue was first one of 32 for each core. On overloaded cores `ctrl-c-han
 
 ## What is left
 A queue that does not fit, or that outgrows its siblings, still gets a quarter of the spare memory.
+
+## A wrong guess
+`placement::starts::so_are_many_if_hosts_cannot_serve_them` failed on overloaded cores, so heavy starts were left out of the new rule. But with six labs on four cores it fails without the fix too: 3 runs of 8, against 2 of 9 with it.
+Not counting a runnable start as asleep made that 7 of 7, and was not kept.

@@ -98,6 +98,8 @@ pub struct Grant {
     pub most_bytes: u64,
     /// At home: what it may add in all for parents that have to hear of a lost child.
     pub last_bytes: u64,
+    /// At home: all the node's memory.
+    pub total_bytes: u64,
     /// At home: the part of `most_bytes` which other jobs have allocated before it, and the memory that guests could give up besides.
     pub others_pledged_bytes: u64,
     pub guests_bytes: u64,

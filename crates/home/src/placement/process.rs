@@ -35,6 +35,8 @@ const ACCESSES_PER_MOVE: u32 = 3;
 const MOST_SPARED_CALLS: u32 = 16;
 /// Under `--shuffle`, a process stays this many times as long as its move took, or moves would crowd out all else.
 const STAY_PER_MOVE: u32 = 2;
+/// A pool's worker inherits both ends of a queue for tasks and of one for results. They are sought among so many descriptors.
+const POOL_PIPES: (usize, usize) = (4, 16);
 
 pub struct Placing {
     job: Arc<Job>,
@@ -86,7 +88,13 @@ impl Placing {
         let Record { pid, parent, .. } = *self.record;
         let program = Task::of(pid.0).and_then(|task| task.read_link("exe")).unwrap_or_default();
         let cpu = self.cpu(self.record.cpu_ns_at_home());
-        self.job.balancer.tell_of(pid, |policy, now| policy.exec(now, pid, parent, &program.to_string_lossy(), cpu));
+        let is_in_pool = !self.job.balancer.is_directed && has_pipes_of_pool(pid);
+        self.job.balancer.tell_of(pid, |policy, now| {
+            policy.exec(now, pid, parent, &program.to_string_lossy(), cpu);
+            if is_in_pool {
+                policy.joins_pool(now, pid);
+            }
+        });
         self.fresh();
     }
 
@@ -124,6 +132,22 @@ impl Placing {
     /// The same if it can go on where it is.
     pub async fn may_return_at_will(&self) -> bool {
         self.await_verdict(Scheduler::may_return_at_will).await
+    }
+
+    /// The same for a return that has been ordered. One that another process needs, or a shutdown, cannot be refused.
+    pub async fn may_obey_return(&self, order: &MoveOrder) -> bool {
+        match () {
+            () if self.is_policys(order) => self.may_return().await,
+            () if order.reason == MoveOrder::BY_USER => self.await_verdict(Scheduler::may_return_as_told).await,
+            () => true,
+        }
+    }
+
+    /// Whether so much could not be at home even if nothing else were.
+    pub fn exceeds_home(&self, bytes: u64) -> bool {
+        let home_bytes = self.job.balancer.consult(|policy, _| policy.all_home_bytes());
+        let system = rustix::system::sysinfo();
+        home_bytes.is_some_and(|home_bytes| bytes > home_bytes + system.totalswap * u64::from(system.mem_unit))
     }
 
     async fn await_verdict(&self, ask: fn(&mut Scheduler, Duration, Pid) -> Option<bool>) -> bool {
@@ -388,6 +412,15 @@ impl Placing {
     pub fn shuffles_at_calls(&self) -> bool {
         !self.ignores_options && self.job.spec.options.shuffle_ms == Some(0)
     }
+}
+
+fn has_pipes_of_pool(pid: Pid) -> bool {
+    let Ok(task) = Task::of(pid.0) else { return false };
+    let is_pipe = |number: &i32| {
+        task.read_link(&format!("fd/{number}")).is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
+    };
+    task.descriptors_from(libc::STDERR_FILENO + 1)
+        .is_ok_and(|numbers| numbers.take(POOL_PIPES.1).filter(is_pipe).count() >= POOL_PIPES.0)
 }
 
 fn wanted_on(job: &Job) -> Option<&NodeId> {

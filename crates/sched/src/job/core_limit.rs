@@ -40,9 +40,27 @@ impl CoreLimit {
         if process.held_for().is_none() || !matches!(process.role, Role::Worker | Role::Newborn) {
             return true;
         }
+        self.take(threads)
+    }
+
+    fn take(&mut self, threads: f32) -> bool {
         let fits = self.used == 0.0 || self.used + threads <= self.most;
         self.used += if fits { threads } else { 0.0 };
         fits
+    }
+
+    /// For a job that does not spread, and so has no queue. Those that have waited longest go on, as far as the limit allows.
+    pub fn release_in_place(&mut self, table: &mut Table, orders: &mut Vec<Order>) {
+        let Table { processes, kinds, .. } = table;
+        let wants_core = |it: &&mut Process| it.held_for().is_some() && !it.is_stopped && !it.sleeps_in_turn();
+        let mut held: Vec<_> = processes.values_mut().filter(wants_core).collect();
+        held.sort_by_key(|process| process.since);
+        for process in held {
+            if self.take(process.threads(kinds)) {
+                process.run(kinds);
+                orders.push(Order::Release(process.pid));
+            }
+        }
     }
 
     pub fn is_reached(self) -> bool {

@@ -16,6 +16,7 @@ mod meter;
 mod move_speed;
 mod overdue;
 mod pledge;
+mod pools;
 mod process;
 mod queue;
 mod refill;
@@ -215,6 +216,19 @@ impl Scheduler {
         self.line_up(pid);
     }
 
+    /// A process that has just exec'd shares several pipes with its parent, as the workers of a pool do.
+    pub fn joins_pool(&mut self, now: Duration, pid: Pid) {
+        let parent = self.table.get(pid).and_then(|process| self.table.get(process.parent?));
+        let most = turns::most_side_by_side(self.slots_for_turns());
+        if self.mode.spreads() && parent.is_some_and(|parent| parent.children <= most) {
+            self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.joined_pool = Some(now));
+        }
+    }
+
+    fn slots_for_turns(&self) -> Option<u32> {
+        self.most_cores.is_none().then_some(self.home_slots)
+    }
+
     pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
         self.mark(pid);
         let known_lengths = self.table.lengths().count;
@@ -308,7 +322,7 @@ impl Scheduler {
         (process.starved, process.has_failed_on_host) = (Spell::default(), false);
         (process.place, process.needs_home) = (place, false);
         process.start.moved(process.is_home());
-        process.comes_by = None;
+        (process.comes_by, process.joined_pool) = (None, None);
         process.meter.pledge.forget_call();
         match process.is_home() {
             true => process.meter.call.begin(),
@@ -369,6 +383,20 @@ impl Scheduler {
         let has_room = comes_regardless || !self.sites[&Destination::Home].is_out_of_memory();
         self.table.get_mut(pid).into_iter().filter(|_| !has_room).for_each(|(process, _)| process.stay(now));
         Some(has_room)
+    }
+
+    /// The same for one that its user has told to come home. No room is made for it.
+    pub fn may_return_as_told(&mut self, now: Duration, pid: Pid) -> Option<bool> {
+        if let Some((process, _)) = self.table.get_mut(pid)
+            && !process.is_home()
+            && process.bytes_to_return() > SMALL_RETURN_BYTES
+            && !matches!(process.state, State::Moving { to: Destination::Home, .. })
+        {
+            process.stay(now);
+            process.state = State::Moving { to: Destination::Home, since: now, held_for: process.held_for() };
+            self.mark(pid);
+        }
+        self.may_return(now, pid)
     }
 
     /// The same for one that can do without its return, for which no room is made. If it then sets out, it asks again.
@@ -606,6 +634,11 @@ impl Scheduler {
             && self.table.processes.values().all(|process| process.is_home() && process.is_running())
     }
 
+    /// All of home's memory, once its daemon has said.
+    pub fn all_home_bytes(&self) -> Option<u64> {
+        self.sites[&Destination::Home].total_bytes()
+    }
+
     /// All the memory that the job could still take at home, if it had to.
     pub fn spare_home_bytes(&self) -> u64 {
         self.sites[&Destination::Home].spare_bytes(true)
@@ -624,14 +657,18 @@ impl Scheduler {
         let mut orders = Vec::new();
         self.table.backlog.exchange(now, &mut self.table.processes);
         self.count_usage(now);
-        let mut cannot_fit = false;
+        let (mut cannot_fit, slots) = (false, self.slots_for_turns());
         if self.mode.spreads() {
             let home = &self.sites[&Destination::Home];
             let bytes = if home.pressure().is_none() { home.spare_bytes(false) } else { 0 };
             self.table.classify(now, HomeRoom { slots: self.home_slots, load: home.usage.load, bytes }, &mut orders);
+            pools::end_starts(now, &mut self.table, home, slots);
             cannot_fit = holds::save_memory(now, &mut self.table, &self.sites, &mut orders);
             replays::make_way(now, &mut self.table, &self.sites, &mut orders);
-            self.core_limit = self.most_cores.map(|most| CoreLimit::enforce(now, &mut self.table, most, &mut orders));
+        }
+        self.core_limit = self.most_cores.map(|most| CoreLimit::enforce(now, &mut self.table, most, &mut orders));
+        if let Some(limit) = self.core_limit.as_mut().filter(|_| !self.mode.spreads()) {
+            limit.release_in_place(&mut self.table, &mut orders);
         }
         if !orders.is_empty() {
             self.mark_ordered(&orders);
@@ -663,7 +700,6 @@ impl Scheduler {
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }
-        let slots = self.most_cores.is_none().then_some(self.home_slots);
         let is_urgent = self.turns.give(now, &mut self.table, &self.sites, slots, &mut orders)
             | time_slicing::resume(now, &mut self.table, &mut orders)
             | self.table.needs_watching(now);

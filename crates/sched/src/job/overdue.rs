@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use roam_protocol::NodeId;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::Vacancy;
 
@@ -181,7 +182,7 @@ impl Review<'_> {
         lacking.retain(|birth| {
             let process = &processes[birth];
             let is_waiting = process.lacks_room() && process.held_for() != Some(Reason::TimeSlice);
-            is_waiting || (process.is_running() && now >= process.since + PATIENCE)
+            is_waiting || (process.is_running() && now >= process.since + PATIENCE && !self.has_widest_place(process))
         });
         lacking.sort_by_key(|birth| {
             let process = &processes[birth];
@@ -189,9 +190,19 @@ impl Review<'_> {
         });
     }
 
+    /// Whether it shares its cores only with its own threads, and no node has more to offer.
+    fn has_widest_place(&self, process: &Process) -> bool {
+        let site = &self.sites[&process.place];
+        let idle_on = |host: &NodeId| self.sites.get(&Destination::Node(host.clone())).map_or(0, Site::idle_cores);
+        let offers = self.vacancies.iter().map(|vacancy| vacancy.spare_cores.saturating_add(idle_on(&vacancy.host)));
+        let widest = offers.chain(self.sites.values().map(Site::idle_cores)).max().unwrap_or(0);
+        site.usage.load < process.meter.load + 0.5 && site.real_cores() >= widest as f32
+    }
+
     fn may_leave(&self, process: &Process) -> bool {
         let site = &self.sites[&process.place];
         self.now >= process.stays_until
+            && process.joined_pool.is_none()
             && site.usage.sent.has_room_for(process)
             && (process.lacks_room() || site.is_overloaded_without(0.0))
     }

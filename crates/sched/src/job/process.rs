@@ -98,6 +98,8 @@ pub(super) struct Process {
     /// Its last move failed on the way, and not for anything that keeps it at home.
     pub has_failed_on_host: bool,
     pub stays_until: Duration,
+    /// When it began its program, while it starts in step with its pool: see `pools`.
+    pub joined_pool: Option<Duration>,
     /// It is not held before this, so that it can hear of a lost child.
     pub awake_until: Duration,
     /// Its size when that began.
@@ -144,6 +146,7 @@ impl Process {
             starved: Spell::default(),
             has_failed_on_host: false,
             stays_until: now,
+            joined_pool: None,
             awake_until: now,
             woken_at_bytes: 0,
             tried_speed: None,
@@ -222,6 +225,10 @@ impl Process {
         self.has_heavy_start(kinds) && (kind.venue != Venue::Hosts || !kind.start.has_known_end())
     }
 
+    pub fn starts_with_pool(&self) -> bool {
+        self.joined_pool.is_some() && self.start.is_under_way()
+    }
+
     /// A pool's workers are tried anew after they have all been held.
     pub fn has_slept_before_work(&self, kinds: &Kinds) -> bool {
         self.role == Role::Sleeper || self.role == Role::OnProbation && !kinds[self.kind].left_alone_until.is_zero()
@@ -246,7 +253,7 @@ impl Process {
 
     /// A launcher stays, since its children would only have to come back to exec.
     pub fn may_move(&self, now: Duration) -> bool {
-        now >= self.stays_until && !(self.is_home() && self.is_launcher(now))
+        now >= self.stays_until && self.joined_pool.is_none() && !(self.is_home() && self.is_launcher(now))
     }
 
     /// The cores that it fills when nothing holds it up.

@@ -444,6 +444,10 @@ impl Site {
         self.grant.others_pledged_bytes
     }
 
+    pub fn total_bytes(&self) -> Option<u64> {
+        Some(self.grant.total_bytes).filter(|bytes| *bytes > 0)
+    }
+
     pub fn guests_bytes(&self) -> u64 {
         self.grant.guests_bytes
     }

@@ -16,7 +16,7 @@ use super::site::Site;
 use super::start::Venue;
 use super::table::{Birth, Table};
 use super::turn::NEGLIGIBLE_BYTES;
-use super::{Order, Reason};
+use super::{Order, Reason, room};
 use crate::LINK_BYTES_PER_SECOND;
 
 /// A process waits this long for its first turn. Most get a core sooner, and leave before they have grown.
@@ -231,25 +231,30 @@ impl Terms<'_> {
     }
 
     fn sets_up(&self, process: &Process, table: &Table) -> bool {
-        self.may_all_set_up && process.is_home() && process.turn.cpu < SET_UP && !self.is_paced(process, table)
+        // `first_starts` decides for a heavy start, the first of which must show undisturbed where it ends.
+        let is_early = self.may_all_set_up && process.turn.cpu < SET_UP && !process.has_heavy_start(&table.kinds);
+        process.is_home() && (is_early || process.joined_pool.is_some()) && !self.is_paced(process, table)
     }
 
     /// A heavy start would be made at home in any case.
     fn is_paced(&self, process: &Process, table: &Table) -> bool {
-        self.is_moving && may_grow(process, table) && !(self.is_home_idle && process.has_heavy_start(&table.kinds))
+        let starts_here = process.starts_with_pool() || (self.is_home_idle && process.has_heavy_start(&table.kinds));
+        self.is_moving && may_grow(process, table) && !starts_here
     }
 
     fn has_memory(&self, process: &Process, table: &Table) -> bool {
         let is_provided_for = self.may_all_grow && is_like_siblings(process, table);
-        let is_limited = may_grow(process, table) && !is_provided_for;
+        let is_limited = may_grow(process, table) && !is_provided_for && !process.starts_with_pool();
         let kept_bytes = if is_limited { SPARE_PER_BYTE.saturating_mul(self.taken_bytes) } else { 0 };
         let site = &self.sites[&process.place];
-        let may_take_last = is_provided_for && self.is_home_settled && process.is_home();
+        // The script that waits for them is held too once home is short, as are its commands.
+        let fits = is_provided_for || (self.may_all_grow && !room::is_large(process));
+        let may_take_last = fits && self.is_home_settled && process.is_home();
         has_room(process, site, kept_bytes) || (may_take_last && fits_in_last_memory(process, site, 0))
     }
 }
 
-fn most_side_by_side(slots: Option<u32>) -> u32 {
+pub(super) fn most_side_by_side(slots: Option<u32>) -> u32 {
     FIRST_STARTS.0 * slots.unwrap_or(0)
 }
 
@@ -301,5 +306,7 @@ fn is_waiting(process: &Process) -> bool {
 
 fn is_due(now: Duration, process: &Process) -> bool {
     let has_waited = matches!(process.state, State::Held { since, .. } if now >= since + PATIENCE);
-    is_waiting(process) && process.turn.under_way.is_none() && (has_waited || process.turn.is_inherited)
+    is_waiting(process)
+        && process.turn.under_way.is_none()
+        && (has_waited || process.turn.is_inherited || process.joined_pool.is_some())
 }

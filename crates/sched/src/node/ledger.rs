@@ -204,6 +204,7 @@ impl Ledger {
         let mut grant = Grant { cores, bytes, most_bytes, pressure, has_guests, ..Grant::default() };
         if *home == self.node {
             grant.others_pledged_bytes = self.pledged_before(self.tenants[&key].pledged_since.unwrap_or(Duration::MAX));
+            grant.total_bytes = self.limits().total_bytes;
             grant.last_bytes = self.capacity.last_home_bytes();
             grant.guests_bytes = self.tenants.values().map(|tenant| tenant.used_bytes).sum();
             // What is on its way is taken from `most_bytes`, and a second time as it lands.

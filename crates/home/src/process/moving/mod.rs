@@ -75,7 +75,7 @@ impl Process {
         // One that waits for a core would gain nothing by being let run. `--shuffle 0` wants a move between two calls.
         let waits = self.record.is_held_here() || self.job.spec.options.shuffle_ms == Some(0);
         self.placing.answered(&order);
-        if matches!(order.to, Ok(None)) && self.placing.is_policys(&order) && !self.placing.may_return().await {
+        if matches!(order.to, Ok(None)) && !self.placing.may_obey_return(&order).await {
             order.to = Err(anyhow!("its home has no room for it"));
         }
         if let Ok(to) = &order.to {

@@ -25,6 +25,16 @@ impl fmt::Display for Delay {
     }
 }
 
+/// The size of a process that no wait would make room for.
+#[derive(Debug)]
+pub struct TooLarge(pub u64);
+
+impl fmt::Display for TooLarge {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "its {} MB are more than all of its home's memory", self.0 >> 20)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct FailedReturns {
     count: u32,
@@ -58,7 +68,7 @@ impl Process {
             deputy.failed_returns = FailedReturns::default();
             return false;
         }
-        deputy.failed_returns.add(cause, Instant::now())
+        failure.is::<TooLarge>() || deputy.failed_returns.add(cause, Instant::now())
     }
 }
 

@@ -15,7 +15,7 @@ use roam_protocol::{Epoch, ranges};
 use tokio::time::Instant;
 
 use super::deputy;
-use super::retries::Delay;
+use super::retries::{Delay, TooLarge};
 use super::transit::Cause;
 use crate::calls::slot::Progress;
 use crate::link::RemoteBody;
@@ -213,6 +213,8 @@ impl Process {
         let transit = self.transit();
         let is_first = matches!(transit.cause, Cause::Recall(_)) && !transit.rounds.have_begun();
         let Some(body) = self.record.live().filter(|_| is_first && is_news) else { return Ok(()) };
+        let least_bytes = bytes.min(self.record.resident_bytes());
+        ensure!(!self.placing.exceeds_home(least_bytes), TooLarge(least_bytes));
         body.report.update(|report| Report { resident_bytes: report.resident_bytes.max(bytes), ..report });
         self.job.sample(&self.record);
         self.reconsider_freeze();
