@@ -101,6 +101,9 @@ impl Enrolment {
                 let token = if token == "-" { std::io::read_to_string(std::io::stdin())? } else { token };
                 let (token, (node, settings)): (Token, _) = (token.parse()?, newcomer.resolve()?);
                 if enrolment::has_joined(&token, &node, &settings.identity()) {
+                    if !runtime()?.block_on(enrolment::confirm_membership(&token, &settings.identity()))? {
+                        eprintln!("The first machine could not be asked whether {node} has been revoked.");
+                    }
                     println!("{node} is in this cluster already.");
                     return Ok(());
                 }

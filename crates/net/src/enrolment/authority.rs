@@ -136,8 +136,7 @@ impl Authority {
     pub fn members(&self, charter: &Charter) -> Vec<NodeId> {
         let files = fs::read_dir(self.path(MEMBERS)).into_iter().flatten().flatten();
         let names = files.filter_map(|file| Some(NodeId(file.file_name().to_str()?.strip_suffix(".pem")?.to_owned())));
-        let is_good = |holder: Holder| holder.term.is_none_or(|term| !term.left().is_zero());
-        names.filter(|node| self.member(node, charter).is_some_and(is_good)).collect()
+        names.filter(|node| self.good_member(node, charter).is_some()).collect()
     }
 
     /// Puts a certificate that a member has shown on record, if the record is older, as after a restore.
@@ -184,6 +183,19 @@ impl Authority {
         Ok(Credentials { authority_pem, certificate_pem, charter })
     }
 
+    /// The credentials of the name's present holder, if that is the one who asks.
+    pub(super) fn given_before(&self, node: &NodeId, asks: impl Fn(&Holder) -> bool) -> Result<Option<Credentials>> {
+        let register = Register::open(&self.identity)?;
+        if self.good_member(node, &register.current()).filter(asks).is_none() {
+            return Ok(None);
+        }
+        Ok(Some(Credentials {
+            authority_pem: fs::read_to_string(self.identity.join(AUTHORITY_FILE))?,
+            certificate_pem: fs::read_to_string(self.record_of(node))?,
+            charter: self.united(&register)?,
+        }))
+    }
+
     fn sign(&self, node: &NodeId, key: &PublicKey, enrolled: u64) -> Result<rcgen::Certificate> {
         let mut params = CertificateParams::new([identity::server_name(node)?.to_str().into_owned()])?;
         params.distinguished_name.push(DnType::CommonName, node.0.as_str());
@@ -214,6 +226,10 @@ impl Authority {
 
     fn member(&self, node: &NodeId, charter: &Charter) -> Option<Holder> {
         self.recorded(node).filter(|holder| !charter.bars(holder))
+    }
+
+    fn good_member(&self, node: &NodeId, charter: &Charter) -> Option<Holder> {
+        self.member(node, charter).filter(|holder| holder.term.as_ref().is_none_or(|term| !term.left().is_zero()))
     }
 
     pub(super) fn own_holder(&self) -> Result<Holder> {

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use roam_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::application::Application;
 use super::authority::{Authority, INVITATIONS, POINT_BYTES, PublicKey};
 use super::credentials::{Credentials, SECRET, cluster_of, flush, write_file};
-use super::joining::Application;
 use super::token::{Secret, Token};
 use crate::link::Tag;
 
@@ -58,9 +58,12 @@ impl Authority {
     /// A refusal is for the applicant to read, and leaves the token as it was.
     pub(super) fn redeem(&self, application: &Application) -> Result<Credentials> {
         let _turn = self.take_turn()?;
-        let Application { secret, node, public_key } = application;
+        let Application { secret, node, public_key, .. } = application;
         let known = read(&self.invitation(secret.tag())).ok().filter(|known| secret.digest() == known.digest);
         let Some(invitation) = known else { bail!("the cluster never gave out this token; {ADVICE}") };
+        if let Some(credentials) = self.given_before(node, |holder| application.is_from(holder))? {
+            return Ok(credentials);
+        }
         if let Some(user) = &invitation.used_by {
             bail!("the token has been used already, by {user}; {ADVICE}");
         }
@@ -95,4 +98,27 @@ fn read(path: &Path) -> Result<Invitation> {
     let bytes = fs::read(path)?;
     let (invitation, rest) = postcard::take_from_bytes(&bytes)?;
     Ok(Invitation { spare_uses: postcard::from_bytes(rest).unwrap_or(0), ..invitation })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::authority::new_key;
+    use super::*;
+
+    #[test]
+    fn a_spent_token_serves_only_the_holder_of_the_key_until_that_is_revoked() {
+        let (folder, node) = (tempfile::tempdir().unwrap(), NodeId("n1".into()));
+        let authority = Authority::found(&NodeId("n0".into()), folder.path()).unwrap();
+        let secret = authority.invite(Vec::new(), Duration::from_hours(1), NonZeroU32::MIN).unwrap().secret;
+        let own = Application::new(secret, &node, &new_key().unwrap()).unwrap();
+        let mut forged = Application::new(secret, &node, &new_key().unwrap()).unwrap();
+        forged.public_key.clone_from(&own.public_key);
+
+        assert_eq!(authority.redeem(&own).unwrap().certificate_pem, authority.redeem(&own).unwrap().certificate_pem);
+        assert!(authority.redeem(&forged).is_err());
+        let unsigned = postcard::to_stdvec(&(secret, &node, &own.public_key)).unwrap();
+        assert!(authority.redeem(&postcard::from_bytes(&unsigned).unwrap()).is_err());
+        authority.revoke(&node).unwrap();
+        assert!(authority.redeem(&own).is_err());
+    }
 }

@@ -10,7 +10,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rcgen::PublicKeyData;
 use roam_protocol::NodeId;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
@@ -22,23 +21,17 @@ use tokio::sync::Mutex;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::authority::{Authority, check_name, new_key};
+use super::application::{Application, PendingKey};
+use super::authority::{Authority, check_name};
 use super::credentials::{Credentials, SECRET, check_room, cluster_of, flush, is_member, write_file};
-use super::token::{Secret, Token};
-use crate::charter::{self, Fingerprint};
+use super::token::Token;
+use crate::charter::{self, Fingerprint, SignedCharter};
 use crate::frame;
 use crate::identity::{self, Identity};
 use crate::link::{self, Knock, Tag, in_time};
 
 const APPLICATION_LIMIT_BYTES: usize = 512;
 const WELCOME_LIMIT_BYTES: usize = charter::LIMIT_BYTES + (16 << 10);
-
-#[derive(Serialize, Deserialize)]
-pub struct Application {
-    pub(super) secret: Secret,
-    pub(super) node: NodeId,
-    pub(super) public_key: Vec<u8>,
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
@@ -53,6 +46,27 @@ pub fn has_joined(token: &Token, node: &NodeId, folder: &Path) -> bool {
     is_node && cluster_of(folder).is_ok_and(|cluster| token.cluster == Some(cluster))
 }
 
+/// For a machine that [has joined](has_joined). Fails if it has been shut out since, and returns whether the first machine
+/// could be asked.
+pub async fn confirm_membership(token: &Token, folder: &Path) -> Result<bool> {
+    let (identity, certificate) = (Identity::load(folder)?, folder.join(identity::CERTIFICATE_FILE));
+    let node = identity.node();
+    let advice = format!("to enrol it anew, `roam revoke {node}`, remove {} and join again", certificate.display());
+    identity.check().map_err(|fault| anyhow!("{fault:#}; {advice}"))?;
+    for address in &token.addresses {
+        let Ok(mut stream) = in_time(connect(token, address, Some(&identity))).await else { continue };
+        // A member is given the charter, and a revoked node not a word.
+        let Err(error) = in_time(frame::read::<SignedCharter>(&mut stream, charter::LIMIT_BYTES)).await else {
+            return Ok(true);
+        };
+        ensure!(
+            !link::hung_up(&error) && error.kind() != io::ErrorKind::InvalidData,
+            "the first machine turns {node} away, as it does a node that has been revoked; {advice}"
+        );
+    }
+    Ok(false)
+}
+
 /// Makes this machine the member `node`, with its identity in `folder`.
 pub async fn join(token: &Token, node: &NodeId, folder: &Path) -> Result<()> {
     check_name(node)?;
@@ -64,7 +78,7 @@ pub async fn join(token: &Token, node: &NodeId, folder: &Path) -> Result<()> {
     check_room(folder)?;
     let mut failures = Vec::new();
     for address in &token.addresses {
-        match in_time(connect(token, address)).await {
+        match in_time(connect(token, address, None)).await {
             Ok(stream) => return apply(stream, address, token, node, folder).await,
             Err(error) => failures.push(explain(address, &error)),
         }
@@ -72,15 +86,20 @@ pub async fn join(token: &Token, node: &NodeId, folder: &Path) -> Result<()> {
     bail!("{}", failures.join("\n  and "))
 }
 
-async fn connect(token: &Token, address: &str) -> io::Result<TlsStream<TcpStream>> {
+async fn connect(token: &Token, address: &str, member: Option<&Identity>) -> io::Result<TlsStream<TcpStream>> {
     let mut tcp = TcpStream::connect(address).await?;
-    link::knock(&mut tcp, Knock::Invitation(token.secret.tag())).await?;
+    let knock = member.map_or(Knock::Invitation(token.secret.tag()), |member| Knock::Charter(Tag::of_cluster(member)));
+    link::knock(&mut tcp, knock).await?;
     let provider = identity::provider();
     let pin = Pin { certificate: token.inviter, algorithms: provider.signature_verification_algorithms };
     let config = ClientConfig::builder_with_provider(provider).with_protocol_versions(&[&rustls::version::TLS13]);
     let config = config.map_err(io::Error::other)?.dangerous().with_custom_certificate_verifier(Arc::new(pin));
     let name = ServerName::from(tcp.peer_addr()?.ip());
-    TlsConnector::from(Arc::new(config.with_no_client_auth())).connect(name, tcp).await
+    let config = match member {
+        Some(member) => config.with_client_cert_resolver(member.tls().client.client_auth_cert_resolver.clone()),
+        None => config.with_no_client_auth(),
+    };
+    TlsConnector::from(Arc::new(config)).connect(name, tcp).await
 }
 
 fn explain(address: &str, error: &io::Error) -> String {
@@ -94,17 +113,23 @@ fn explain(address: &str, error: &io::Error) -> String {
 }
 
 async fn apply(mut stream: TlsStream<TcpStream>, inviter: &str, token: &Token, node: &NodeId, to: &Path) -> Result<()> {
-    let key = new_key()?;
-    let application = Application { secret: token.secret, node: node.clone(), public_key: key.der_bytes().to_vec() };
+    let pending = PendingKey::open(node, to)?;
+    let application = Application::new(token.secret, node, &pending.key)?;
     let answer = in_time(async {
         frame::write(&mut stream, &application).await?;
         frame::read::<Result<Welcome, String>>(&mut stream, WELCOME_LIMIT_BYTES).await
     });
-    let welcome = answer.await.context("asking to join; try again")?.map_err(|refusal| anyhow!(refusal))?;
-    let spent = || format!("keeping the certificate; `roam revoke {node}`, and join with a new token");
+    let answer = answer.await.context("asking to join; try again")?;
+    if answer.is_err() && pending.is_new {
+        pending.remove();
+    }
+    let welcome = answer.map_err(|refusal| anyhow!(refusal))?;
+    let unkept = "keeping the certificate; try again";
     let seeds = welcome.seeds.iter().fold(format!("{inviter}\n"), |lines, seed| format!("{lines}{seed}\n"));
-    write_file(&to.join(identity::SEEDS_FILE), SECRET, seeds.as_bytes()).with_context(spent)?;
-    welcome.credentials.install(&key, to).and_then(|()| flush(to)).with_context(spent)
+    write_file(&to.join(identity::SEEDS_FILE), SECRET, seeds.as_bytes()).context(unkept)?;
+    welcome.credentials.install(&pending.key, to).context(unkept)?;
+    pending.remove();
+    flush(to).context(unkept)
 }
 
 /// Answers a connection that knocked with an invitation's `tag`. Returns the new member.

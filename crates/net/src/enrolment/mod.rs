@@ -2,6 +2,7 @@
 //!
 //! The first machine keeps the [`Authority`]. It is needed to invite, to admit, to renew and to revoke, and for nothing else.
 
+mod application;
 mod authority;
 mod comparing;
 pub(crate) mod credentials;
@@ -10,9 +11,10 @@ mod joining;
 mod renewal;
 mod token;
 
+pub use application::Application;
 pub use authority::{Authority, check_name};
 pub use comparing::{Compared, Receipt, answer_comparison, compare};
 pub use credentials::{is_member, seeds};
-pub use joining::{Application, Welcome, admit, has_joined, join};
+pub use joining::{Welcome, admit, confirm_membership, has_joined, join};
 pub use renewal::{Term, grant_renewal, renew};
 pub use token::Token;
