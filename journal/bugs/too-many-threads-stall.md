@@ -1,9 +1,18 @@
-# A process with too many threads is stopped for moves that cannot succeed
+# A process with too many threads was stopped again and again
 
-**Found by** a model testing the commands.
+Found by a model testing the commands of users and administrators.
 
-**How it showed.** A process had 4,200 sleeping threads and one that computed. Under `--on n1` it lost 11 to 16 s of its first 30 in stops of over a second, and 61 s of 80 in a longer run. Without a flag, on a busy home, it lost 52 s of 80, in stops of up to 12 s. Each move was refused: "it has too many threads", or "it is in a call that cannot be interrupted".
+## How it showed
+A process with 4,200 threads lost 11 to 16 s of 30, in moves that were all refused.
 
-**Cause.** By reading: the limit is only met in `give_slot` in `crates/home/src/process/moving/deputy.rs`, when the threads have been parked, and the refusal does not keep the move from being tried again.
+## Cause
+The limit of 4,096 was met only as the parked threads were given their mailboxes, and placement soon tried again.
 
-**Open.** [`too-many-threads-stall`](../../tests/cases/too-many-threads-stall) shows it.
+## Fix
+The number of threads is one of the reasons to stay (`home/src/process/moving/mod.rs`), which are looked at before a host is sought or a thread is stopped. The process can leave once it has fewer.
+
+## Test
+`tests/cases/too-many-threads-stall`.
+
+## Cost
+None.

@@ -433,7 +433,7 @@ impl Process {
             self.threads.values().filter_map(|thread| Some(thread.slot.as_ref()?.mailbox.number())).collect();
         taken.sort_unstable();
         let number =
-            (0..MAX_THREADS).find(|number| taken.binary_search(number).is_err()).context("it has too many threads")?;
+            (0..MAX_THREADS).find(|number| taken.binary_search(number).is_err()).context(super::TOO_MANY_THREADS)?;
         let slot = Slot::new(self.role.deputy().context("no deputy")?.segment.mailbox(number));
         slot.map_scratch(script);
         self.thread(tid)?.slot = Some(Box::new(slot));

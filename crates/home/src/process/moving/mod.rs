@@ -21,6 +21,7 @@ use roam_protocol::link::News;
 use roam_protocol::listing::{EventKind, MoveRow};
 use roam_protocol::migrate::{Action, Event};
 use roam_protocol::{Epoch, NodeId};
+use roam_stub::layout::MAX_THREADS;
 use tokio::time::Instant;
 
 use self::retries::Delay;
@@ -39,6 +40,7 @@ use crate::trace::interrupted::Interrupted;
 const RECALL_RETRY: Duration = Duration::from_millis(100);
 /// A process that has to come home with no more memory than this is simply frozen: for a quarter of a second at 1 Gbit/s.
 const SHORT_RETURN_BYTES: u64 = 32 << 20;
+const TOO_MANY_THREADS: &str = "it has too many threads";
 
 impl Process {
     pub async fn consider_moving(&mut self) -> anyhow::Result<()> {
@@ -62,9 +64,11 @@ impl Process {
         let is_ending = self.role.is_deputy() && !self.record.is_away();
         let is_lost = (is_ending || any(|thread| thread.tracee.is_dumping_core())).then(|| "it is ending".to_owned());
         let is_behind = self.catch_up.is_under_way().then(|| urgency::REASON.to_owned());
+        let is_crowded = (self.threads.len() as u64 > MAX_THREADS).then(|| TOO_MANY_THREADS.to_owned());
         let pinned = self.record.facts.borrow().pin().cloned();
         pinned
             .or(self.program.sharing.reason_to_stay(Instant::now()))
+            .or(is_crowded)
             .or(has_native_call)
             .or(lends)
             .or(is_lost)
@@ -279,7 +283,7 @@ impl Process {
         self.placing.refused();
         let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
         // A vfork, a native call or a wait ends by itself, and a death needs no explaining.
-        let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some()
+        let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some_and(|it| it != TOO_MANY_THREADS)
             || reason.starts_with(queues::WAITING)
             || self.threads.are_dying()
             || self.record.is_recovering()
