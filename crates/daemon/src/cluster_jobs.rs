@@ -74,8 +74,10 @@ impl Daemon {
     pub async fn jobs_for(&self, asker: &NodeId, limit_bytes: usize) -> Vec<JobRow> {
         let is_first_node = self.identity.register().first_node().as_ref() == Some(asker);
         let mut rows: Vec<_> = self.jobs(None).await.into_iter().map(|(_, row)| row).collect();
+        let last_of_namesake = self.last_job_of_namesake(asker);
+        let has_hosted = |row: &JobRow| row.job > last_of_namesake && row.hosts.contains(asker);
         rows.iter_mut()
-            .filter(|row| !is_first_node && !row.hosts.contains(asker))
+            .filter(|row| !is_first_node && !has_hosted(row))
             .for_each(|row| row.command = HIDDEN.to_owned());
         rows.sort_by_key(|row| std::cmp::Reverse((row.running, row.job)));
         let mut bytes = 0;

@@ -198,6 +198,7 @@ async fn serve(flags: Settings, settings: Settings, inherited: Vec<OwnedFd>) -> 
 
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     daemon.restore_history();
+    daemon.mark_earlier_jobs();
     daemon.measure();
     spawn_local(daemon.clone().keep_certificate());
     spawn_local(daemon.clone().watch_owner());

@@ -60,6 +60,10 @@ impl State {
         saved.map(|_| job).with_context(|| format!("numbering the job in {}", self.folder.display()))
     }
 
+    pub fn last_job(&self) -> u64 {
+        self.last_job.get()
+    }
+
     pub fn note_job(&self, job: u64) {
         self.last_job.update(|last| last.max(job));
     }

@@ -1,6 +1,6 @@
 //! The daemon's part in who belongs: admitting the invited, and spreading and acting on revocations.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::OwnedFd;
@@ -14,7 +14,7 @@ use roam_net::charter::Charter;
 use roam_net::enrolment::{self, Authority, Receipt};
 use roam_net::identity::{Identity, Notice};
 use roam_net::link::{self, Tag};
-use roam_protocol::Peer;
+use roam_protocol::{NodeId, Peer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +38,8 @@ pub struct Trust {
     pub disk: Disk,
     /// The charter that the daemon has acted on.
     heeded: watch::Sender<Arc<Charter>>,
+    /// The jobs up to this one may have begun under an earlier charter.
+    last_earlier_job: Cell<u64>,
     fetching: RefCell<HashSet<Peer>>,
 }
 
@@ -47,6 +49,7 @@ impl Trust {
             authority: Authority::open(&settings.identity()).ok().map(Arc::new),
             disk: Disk::default(),
             heeded: watch::Sender::new(identity.register().current()),
+            last_earlier_job: Cell::new(u64::MAX),
             fetching: RefCell::default(),
         }
     }
@@ -131,6 +134,16 @@ impl Daemon {
         fetching.borrow_mut().remove(&peer);
     }
 
+    pub fn mark_earlier_jobs(&self) {
+        self.trust.last_earlier_job.set(self.state.last_job());
+    }
+
+    /// In the jobs up to this one, the name may stand for another machine than it does now.
+    pub fn last_job_of_namesake(&self, node: &NodeId) -> u64 {
+        self.heed_charter();
+        if self.trust.heeded.borrow().has_revoked(node) { self.trust.last_earlier_job.get() } else { 0 }
+    }
+
     /// Acts on any change of the charter, wherever it came from. The links of revoked nodes end by themselves.
     pub fn heed_charter(&self) {
         let (register, earlier) = (self.identity.register(), self.trust.heeded.borrow().clone());
@@ -143,6 +156,7 @@ impl Daemon {
             return;
         }
         self.trust.heeded.send_replace(charter.clone());
+        self.mark_earlier_jobs();
         for node in charter.revoked_since(&earlier) {
             tracing::info!(%node, "a node has been revoked");
             self.gossip.members.borrow_mut().expel(node);
