@@ -1,9 +1,21 @@
-# `roam kill` cannot end a job from before a restart into another protocol
+# `roam kill` could not end a job from before an upgrade
 
-**Found by** a model testing the commands.
+Found by a model testing the commands of users and administrators.
 
-**How it showed.** After an upgrade from b1890f55 and a restart of the daemon, `roam kill 1` said "the keeper of job 1 has not answered; try again" at each try, and the job went on. `roam jobs` showed it running with no process and no CPU time.
+## How it showed
+After a restart into another protocol, each `roam kill` said that the keeper had not answered, and the job went on.
 
-**Cause.** `kill` in `crates/daemon/src/endings.rs` can only ask the keeper, and `serve_foreigner` in `upgrade.rs` tells a keeper of another protocol nothing.
+## Cause
+The daemon could only ask the keeper, and has no words for one of another protocol.
 
-**Open.** [`kill-after-upgrade`](../../tests/cases/kill-after-upgrade) shows it.
+## Fix
+The daemon signals such a job itself (`daemon/src/orphans.rs`). It knows the keeper by its connection and the job's number in its environment, and the job's processes by their tracer.
+The job's file would not do, since b1890f55 does not write its keeper's PID there. Killing the keeper was rejected: no handler would run.
+
+What remains: `roam jobs` has stale counts for such a job until it ends. Real-time signals are refused. A signal other than SIGKILL can miss a child whose fork it crosses.
+
+## Test
+`tests/cases/kill-after-upgrade` and `kill-family-after-upgrade`.
+
+## Cost
+A search of `/proc` for each such command. A signal that asks for the end is followed by SIGCONT, also for processes that are not stopped.

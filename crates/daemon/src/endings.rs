@@ -10,13 +10,13 @@ use roam_net::local::Writer;
 use roam_protocol::Pid;
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::{Answer, Question, Reply};
-use tokio::task::spawn_local;
+use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use crate::commands::{ANSWER_TIMEOUT, Caller, send_reply};
 use crate::fair_log::User;
 use crate::job_files::{self, DISK_RETRY, SavedJob};
-use crate::{Daemon, rolls, spawn};
+use crate::{Daemon, orphans, rolls, spawn};
 
 const UNHEARD_CHECK: Duration = Duration::from_millis(300);
 
@@ -52,6 +52,13 @@ impl Daemon {
         }
         if !(1..=libc::SIGRTMAX()).contains(&signal) {
             return Err(format!("there is no signal {signal}; `kill -l` lists those that there are"));
+        }
+        let orphans = Vec::from_iter(self.versions.orphans.borrow().iter().copied());
+        if !orphans.is_empty() {
+            let signalled = spawn_blocking(move || orphans::signal_job(&orphans, job, signal));
+            if signalled.await.map_err(|error| error.to_string())?? {
+                return Ok(Reply::Done);
+            }
         }
         let is_done = self.ask_job(job, Question::Kill(signal)).await.is_some() || !self.find_job(job)?.1.running;
         is_done.then_some(Reply::Done).ok_or_else(|| format!("the keeper of job {job} has not answered; try again"))

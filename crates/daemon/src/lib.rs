@@ -27,6 +27,7 @@ mod kernel;
 mod machine;
 mod metrics;
 mod nodes;
+mod orphans;
 mod owner;
 mod peers;
 mod placing;

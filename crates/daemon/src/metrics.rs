@@ -100,7 +100,8 @@ impl Daemon {
         page.begin("uptime_seconds", "Time since the daemon started.").value(self.now().as_secs());
         page.begin("upgrade_waiting", "1 while an upgrade waits for the jobs here to end.");
         page.value(u8::from(self.versions.awaited.get().is_some()));
-        page.begin("outdated_jobs", "Keepers and runners of another protocol.").value(self.versions.orphans.get());
+        page.begin("outdated_jobs", "Keepers and runners of another protocol.")
+            .value(self.versions.orphans.borrow().len());
 
         page.begin("certificate_life_ratio", "The part of its life that is left. It is renewed at a half.");
         page.value(self.identity.term().map_or(1.0, |term| term.left().div_duration_f32(term.lifetime)));

@@ -5,7 +5,7 @@
 //! takes up new settings by starting its own program again.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
@@ -54,8 +54,8 @@ pub struct Versions {
     pub awaited: Cell<Option<Protocol>>,
     /// The nodes that spoke another protocol when they were last heard.
     pub foreigners: RefCell<BTreeMap<NodeId, (SocketAddr, Protocol)>>,
-    /// Keepers and runners of another protocol, which a restart has left behind.
-    pub orphans: Cell<u32>,
+    /// The PIDs of keepers and runners of another protocol, which a restart has left behind.
+    pub orphans: RefCell<BTreeSet<i32>>,
     /// Each command that is being served has a share in this. There is none to be had once the daemon is about to go.
     commands: RefCell<Option<Rc<()>>>,
 }
@@ -232,9 +232,9 @@ impl Daemon {
             return Ok(());
         }
         tracing::warn!(pid = caller.pid, %protocol, "a job of another protocol goes on, but can spread no further");
-        self.versions.orphans.update(|count| count + 1);
+        self.versions.orphans.borrow_mut().insert(caller.pid);
         while reader.recv::<()>(MESSAGE_LIMIT_BYTES).await.is_ok() {}
-        self.versions.orphans.update(|count| count - 1);
+        self.versions.orphans.borrow_mut().remove(&caller.pid);
         Ok(())
     }
 

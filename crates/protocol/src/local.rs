@@ -444,3 +444,8 @@ impl KeeperSpec {
         *node == self.node.node || self.hosts.as_ref().is_none_or(|hosts| hosts.contains(node))
     }
 }
+
+/// A stopped process would not end before somebody continued it. So with these `roam kill` continues it, as a shell does.
+pub fn asks_to_end(signal: i32) -> bool {
+    matches!(signal, libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM)
+}

@@ -8,6 +8,7 @@ use roam_os::locked::Locked;
 use roam_os::procfs::Fields;
 use roam_os::tracer::Tracer;
 use roam_protocol::Pid;
+use roam_protocol::local::asks_to_end;
 
 use super::Processes;
 
@@ -31,11 +32,6 @@ struct Undecided {
     signal: i32,
     sent: Instant,
     born: Instant,
-}
-
-/// A stopped process would not end before somebody continued it. So with these it is continued, as by a shell.
-fn asks_to_end(signal: i32) -> bool {
-    matches!(signal, libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM)
 }
 
 impl Broadcast {
