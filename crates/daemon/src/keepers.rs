@@ -152,7 +152,7 @@ impl Daemon {
     }
 
     async fn start_keeper(&self, spec: &KeeperSpec, file: Option<File>, claim: &Rc<Claim>) -> Result<(), String> {
-        let mut child = spawn::start("keeper", spec, file).map_err(|error| format!("{error:#}"))?;
+        let mut child = spawn::start("keeper", spec, &self.identity, file).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
         self.keepers.borrow_mut().starting.insert(spec.key, Start { seized, claim: claim.clone() });
         let ended = spawn_local(async move { child.wait().await });

@@ -167,7 +167,7 @@ impl Daemon {
             state: self.settings.state(),
             cgroup,
         };
-        let mut child = spawn::start("runner", &spec, None).map_err(|error| format!("{error:#}"))?;
+        let mut child = spawn::start("runner", &spec, &self.identity, None).map_err(|error| format!("{error:#}"))?;
         let (waiters, started) = watch::channel(());
         runners.starting.insert(tag, Start { key, home: home.clone(), cgroup: spec.cgroup, waiters });
         let (daemon, own_start) = (self.clone(), started.clone());

@@ -1,9 +1,12 @@
 //! Starting keepers and runners, which are this same program under hidden subcommands.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
+use roam_net::identity::Identity;
+use rustix::fs::{MemfdFlags, memfd_create};
 use serde::Serialize;
 use tokio::process::{Child, Command};
 
@@ -20,7 +23,10 @@ pub fn can_pass(spec: &impl Serialize) -> bool {
     serde_json::to_string(spec).is_ok_and(|text| text.len() <= SPEC_LIMIT_BYTES)
 }
 
-pub fn start(subcommand: &str, spec: &impl Serialize, input: Option<File>) -> Result<Child> {
+/// Its output is a file in memory with the node's identity, so that it can start while the disk hangs.
+pub fn start(subcommand: &str, spec: &impl Serialize, identity: &Identity, input: Option<File>) -> Result<Child> {
+    let output = File::from(memfd_create("roam-identity", MemfdFlags::CLOEXEC).context("passing on the identity")?);
+    output.write_all_at(&identity.to_bytes(), 0).context("passing on the identity")?;
     // This is the daemon's own version even after an upgrade has replaced the file.
     Command::new("/proc/self/exe")
         .arg0("roam")
@@ -28,7 +34,7 @@ pub fn start(subcommand: &str, spec: &impl Serialize, input: Option<File>) -> Re
         .env(SPEC_VARIABLE, serde_json::to_string(spec)?)
         .current_dir("/")
         .stdin(input.map_or_else(Stdio::null, Stdio::from))
-        .stdout(Stdio::null())
+        .stdout(output)
         .spawn()
         .with_context(|| format!("starting a {subcommand}"))
 }

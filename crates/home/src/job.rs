@@ -92,7 +92,7 @@ pub struct Job {
 
 impl Job {
     pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Arc<Self>> {
-        let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        let identity = Identity::inherit(&spec.node.identity).context("reading this node's certificate")?;
         identity.read_files_in_background();
         let inotify = Arc::<Inotify>::default();
         let files = Arc::new(Files::new(inotify.clone(), spec.recovery.is_some()));
@@ -210,8 +210,10 @@ impl Job {
     pub async fn reserve(&self, wish: Wish) -> anyhow::Result<Reservation> {
         let (id, (sender, receiver)) = (self.next_number(), oneshot::channel());
         self.reservations.borrow_mut().insert(id, sender);
-        self.daemon.send(FromKeeper::Reserve { id, wish });
-        let answer = tokio::time::timeout(DAEMON_PATIENCE, receiver).await;
+        let answer = tokio::select! {
+            answer = tokio::time::timeout(DAEMON_PATIENCE, receiver) => answer,
+            never = self.daemon.keep_asking(|| FromKeeper::Reserve { id, wish: wish.clone() }) => match never {},
+        };
         self.reservations.borrow_mut().remove(&id);
         let answer = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;
         Ok(answer?)

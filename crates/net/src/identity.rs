@@ -1,6 +1,7 @@
 //! Who a node is: its certificate, and the means to check those of others.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -44,6 +45,7 @@ pub(crate) struct Tls {
     /// For those who come with an invitation, and have no certificate yet.
     pub for_newcomers: Arc<ServerConfig>,
     certificate: CertificateDer<'static>,
+    key: Arc<PrivateKeyDer<'static>>,
     term: Option<Term>,
 }
 
@@ -85,6 +87,29 @@ impl Identity {
         let certificate: CertificateDer = read_pem(&folder.join(CERTIFICATE_FILE))?;
         let (node, tls) = (named_in(&certificate)?, Arc::new(Mutex::new(Tls::new(folder, certificate)?)));
         Ok(Self { node, tls, register, folder: folder.to_owned() })
+    }
+
+    /// All that a keeper or a runner needs to take it up without the disk. It has the node's key.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let (tls, branches) = (self.tls(), self.register.branches());
+        let parts = ([&*self.register.authority, &*tls.certificate, tls.key.secret_der()], branches);
+        postcard::to_stdvec(&parts).expect("it is plain data")
+    }
+
+    /// Takes those bytes from the file that the daemon has made this process's output, and closes that. Only later changes are read
+    /// from `folder`, unless the node has yet to get a genuine charter.
+    pub fn inherit(folder: &Path) -> Result<Self> {
+        let mut bytes = Vec::new();
+        File::from(rustix::stdio::stdout().try_clone_to_owned()?).read_to_end(&mut bytes)?;
+        rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
+        let ([authority, certificate, key], branches): ([Vec<u8>; 3], Vec<_>) = postcard::from_bytes(&bytes)?;
+        if branches.is_empty() {
+            return Self::load(folder);
+        }
+        let register = Arc::new(Register::new(folder, authority.into(), branches, None)?);
+        let key = PrivateKeyDer::try_from(key).map_err(|error| anyhow!(error))?;
+        let tls = Tls::of(register.authority.clone(), certificate.into(), key)?;
+        Ok(Self { node: named_in(&tls.certificate)?, tls: Arc::new(tls.into()), register, folder: folder.to_owned() })
     }
 
     /// Whether other nodes would accept this one's certificate now, as far as it knows.
@@ -170,10 +195,13 @@ impl Identity {
 
 impl Tls {
     fn new(folder: &Path, certificate: CertificateDer<'static>) -> Result<Tls> {
+        Self::of(read_pem(&folder.join(AUTHORITY_FILE))?, certificate, read_pem(&folder.join(KEY_FILE))?)
+    }
+
+    fn of(authority: CertificateDer, certificate: CertificateDer<'static>, key: PrivateKeyDer<'static>) -> Result<Tls> {
         let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&folder.join(AUTHORITY_FILE))?)?;
+        roots.add(authority)?;
         let roots = Arc::new(roots);
-        let key: PrivateKeyDer = read_pem(&folder.join(KEY_FILE))?;
         let term = Term::of(&certificate);
 
         let provider = provider();
@@ -188,14 +216,14 @@ impl Tls {
             server.clone().with_no_client_auth().with_single_cert(vec![certificate.clone()], key.clone_key())?;
         let mut server = server
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
-            .with_single_cert(vec![certificate.clone()], key)?;
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
         // Each job's links end in processes of their own, so a ticket would never be used.
         client.resumption = rustls::client::Resumption::disabled();
         (server.send_tls13_tickets, for_newcomers.send_tls13_tickets) = (0, 0);
         // The node's name would travel in the clear.
         client.enable_sni = false;
         let (client, server, for_newcomers) = (Arc::new(client), Arc::new(server), Arc::new(for_newcomers));
-        Ok(Tls { client, server, for_newcomers, certificate, term })
+        Ok(Tls { client, server, for_newcomers, certificate, key: key.into(), term })
     }
 }
 

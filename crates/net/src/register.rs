@@ -30,7 +30,7 @@ const RESERVE_BYTES: usize = 16 << 10;
 
 pub struct Register {
     folder: PathBuf,
-    authority: CertificateDer<'static>,
+    pub(crate) authority: CertificateDer<'static>,
     copy: Arc<Mutex<Copy>>,
     pub(crate) terms: Terms,
     pub(crate) rereader: Rereader,
@@ -48,13 +48,27 @@ impl Register {
     pub(crate) fn open(folder: &Path) -> Result<Self> {
         let (authority, path) = (read_pem(&folder.join(AUTHORITY_FILE))?, folder.join(CHARTER_FILE));
         let (version, stored) = (version_of(&path), load(&path)?);
+        let register = Self::new(folder, authority, stored, version)?;
+        // As a rule it is blank.
+        let _ = load(&folder.join(RESERVE_FILE)).and_then(|reserved| register.hold(reserved));
+        Ok(register)
+    }
+
+    /// `stored` has one branch at least. `version` is that of the file from which it is, if any.
+    pub(crate) fn new(
+        folder: &Path,
+        authority: CertificateDer<'static>,
+        stored: Vec<SignedCharter>,
+        version: Option<(u64, u64)>,
+    ) -> Result<Self> {
         let mut branches = Branches::none_of(&stored[0])?;
         if let Err(error) = branches.add(stored, &authority) {
-            tracing::warn!("{}: {error:#}; the next member that is met replaces it", path.display());
+            tracing::warn!(
+                "{}: {error:#}; the next member that is met replaces it",
+                folder.join(CHARTER_FILE).display()
+            );
         }
         let edition_in_file = branches.union().edition();
-        // As a rule it is blank.
-        let _ = load(&folder.join(RESERVE_FILE)).and_then(|reserved| branches.add(reserved, &authority));
         let copy = Arc::new(Mutex::new(Copy { branches, looked: Instant::now(), version, edition_in_file }));
         Ok(Self { folder: folder.to_owned(), authority, copy, terms: Terms::default(), rereader: Rereader::default() })
     }

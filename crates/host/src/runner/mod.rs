@@ -37,7 +37,7 @@ pub struct Runner {
 impl Runner {
     pub fn new(spec: RunnerSpec, daemon: LineSender<FromRunner>) -> anyhow::Result<Self> {
         let tracer = Tracer::new().context("preparing to trace")?;
-        let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        let identity = Identity::inherit(&spec.node.identity).context("reading this node's certificate")?;
         identity.read_files_in_background();
         let own = Cgroup::own().context("finding the runner's cgroup")?;
         let users = spec.cgroup.parent().context("a cgroup without a parent")?;

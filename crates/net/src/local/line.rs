@@ -1,6 +1,7 @@
 //! A keeper's or runner's line to its daemon. It outlives the daemon: it finds the next one and introduces itself again.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
 use std::marker::PhantomData;
 use std::os::fd::OwnedFd;
@@ -49,6 +50,8 @@ struct Backlog {
     frames: VecDeque<Vec<u8>>,
     writing: bool,
     daemon_away: bool,
+    /// How many daemons have gone.
+    breaks: u64,
 }
 
 pub struct LineSender<T> {
@@ -72,6 +75,16 @@ impl<T: Serialize> LineSender<T> {
             }
             backlog.frames.push_back(frame);
         });
+    }
+
+    /// Sends a request to each daemon in turn, for as long as the future lasts. One that goes takes its unanswered requests with it.
+    pub async fn keep_asking(&self, request: impl Fn() -> T) -> Infallible {
+        let mut changes = self.backlog.subscribe();
+        loop {
+            let breaks = changes.wait_for(|backlog| !backlog.daemon_away).await.map_or(0, |backlog| backlog.breaks);
+            self.send(request());
+            let _ = changes.wait_for(|backlog| backlog.breaks > breaks).await;
+        }
     }
 
     pub fn is_away(&self) -> bool {
@@ -111,6 +124,7 @@ fn open<Out, In: DeserializeOwned + Send + 'static>(path: PathBuf, hello: Hello)
                     error = transmit(writer, &backlog) => error,
                 };
                 tracing::debug!(%error, "the daemon is away");
+                backlog.send_modify(|backlog| (backlog.daemon_away, backlog.breaks) = (true, backlog.breaks + 1));
             }
             backlog.send_modify(|backlog| (backlog.daemon_away, backlog.writing) = (true, false));
             tokio::time::sleep(RECONNECT_PAUSE).await;
