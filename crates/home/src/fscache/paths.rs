@@ -93,11 +93,16 @@ impl Place {
     pub fn look_up(&self, name: &[u8]) -> io::Result<Self> {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let open = |how| openat2(&self.file, name, flags, Mode::empty(), how);
-        Self::of(match open(ResolveFlags::CACHED) {
+        let found = Self::of(match open(ResolveFlags::CACHED) {
             // It has no disk, and so does not remember the names that it lacks.
             Err(Errno::AGAIN) if fstatfs(&self.file)?.f_type == libc::TMPFS_MAGIC => open(ResolveFlags::empty()),
             found => found,
-        }?)
+        }?)?;
+        // A long symbolic link has its text in a block of its own, and only following the link tells whether that is in memory.
+        let has_block =
+            found.inode.kind == FileType::Symlink && roam_os::task::cached_status(&found.file, "")?.stx_blocks > 0;
+        let follow = || openat2(&self.file, name, flags - OFlags::NOFOLLOW, Mode::empty(), ResolveFlags::CACHED);
+        if has_block && follow().err() == Some(Errno::AGAIN) { Err(Errno::AGAIN.into()) } else { Ok(found) }
     }
 
     fn copy(&self) -> io::Result<Self> {
