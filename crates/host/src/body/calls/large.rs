@@ -4,9 +4,11 @@ use roam_image::window::Window;
 use roam_protocol::Pid;
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Memory, Outputs, PIECE_BYTES, Packet, Receipt};
-use tokio::task::yield_now;
+use roam_protocol::replay::Digest;
+use tokio::task::{spawn_blocking, yield_now};
 
 use crate::body::Body;
+use crate::body::thread::Unfinished;
 
 impl Body {
     /// Completes a packet, and sends it. The body does nothing else meanwhile, and no other body's call is taken up.
@@ -17,13 +19,31 @@ impl Body {
             yield_now().await;
             outcome = packet.read_more(&Window { thread: &tracee, regions: None });
         }
+        let (nr, mut request) = (packet.nr(), Request::Packet(packet));
+        if outcome.is_ok() && self.log.is_on() {
+            request = self.digest(tid, request).await;
+        }
         self.session.backlog.copying.update(|calls| calls - 1);
         self.session.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
         anyhow::ensure!(!tracee.has_final_status(), "it has died");
         match outcome {
-            Ok(()) => self.submit(tid, Request::Packet(packet)),
-            Err(which) => self.refuse(tid, packet.nr(), which),
+            Ok(()) => self.submit(tid, request),
+            Err(which) => self.refuse(tid, nr, which),
         }
+    }
+
+    /// Takes its digest on another thread.
+    async fn digest(&mut self, tid: Pid, request: Request) -> Request {
+        let digested = spawn_blocking(move || (Digest::of_request(&request), request));
+        let (digest, request) = digested.await.expect("a digest cannot fail");
+        if let Some(Unfinished::AtHome(call)) = self.threads.get_mut(&tid).and_then(|it| it.unfinished.as_mut()) {
+            call.digest = Some(digest);
+        }
+        request
+    }
+
+    pub(in crate::body) fn known_digest(&self, tid: Pid) -> Option<Digest> {
+        self.threads.get(&tid)?.call()?.digest
     }
 }
 

@@ -56,6 +56,8 @@ pub(super) struct Outstanding {
     then: Then,
     effect: Effect,
     trip: Trip,
+    /// That of a large request, for the log.
+    digest: Option<Digest>,
     /// `Descriptors::table_changes` as it left.
     table_changes: u64,
     /// When it left, unless it is a wait with a timeout, whose length says nothing of home.
@@ -336,6 +338,7 @@ impl Body {
         // It gets its number when it is sent.
         thread.unfinished = Some(Unfinished::AtHome(Outstanding {
             sequence: 0,
+            digest: None,
             then,
             effect,
             trip,
@@ -359,7 +362,8 @@ impl Body {
         let (sequence, withdrawals) = self.thread(tid)?.number_call();
         self.log.strike_at_random(sequence)?;
         // Nothing takes effect at home before all that has led to it is in the log there.
-        self.log.add_call(tid, &request);
+        let digest = self.known_digest(tid);
+        self.log.add_call(tid, &request, digest);
         self.send_log(Vec::new());
         self.log.strike_at_random(sequence)?;
         // Before the call, through which another process may learn that it should look.

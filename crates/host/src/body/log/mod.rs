@@ -80,8 +80,8 @@ impl Log {
         Ok(())
     }
 
-    pub fn add_call(&mut self, tid: Pid, request: &Request) {
-        self.add(|| Entry::Call { tid, digest: Digest::of_request(request) });
+    pub fn add_call(&mut self, tid: Pid, request: &Request, digest: Option<Digest>) {
+        self.add(|| Entry::Call { tid, digest: digest.unwrap_or_else(|| Digest::of_request(request)) });
         if let (Self::Kept(Kept { tape: Some(tape), .. }), Request::Clone { .. }) = (self, request) {
             tape.stop();
         }

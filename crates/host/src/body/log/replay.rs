@@ -455,9 +455,10 @@ impl Body {
             None if self.thread(tid)?.call().is_none() => return Ok(false),
             None => {}
         }
-        let (numbers, replay) = (self.thread(tid)?.number_call(), self.replayed()?);
+        let (known, numbers, replay) = (self.known_digest(tid), self.thread(tid)?.number_call(), self.replayed()?);
         let unsent = replay.calls.get_mut(&tid).filter(|unsent| unsent.numbers.is_none()).context(DIFFERS)?;
-        if Digest::of_request(&unsent.request) != digest && !Bug::UncheckedReplay.is_planted() {
+        if known.unwrap_or_else(|| Digest::of_request(&unsent.request)) != digest && !Bug::UncheckedReplay.is_planted()
+        {
             let Request::Packet(packet) = &unsent.request else { bail!(DIFFERS) };
             bail!("{DIFFERS}, in a call of {}", table::name(packet.nr()));
         }
