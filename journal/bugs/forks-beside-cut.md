@@ -9,6 +9,7 @@ All four then came to a home of 250 MB, whose kernel killed them. `roam drain --
 ## Cause
 Home passes on a body's own pages, but not its family's template. `Templates::get` in `crates/host/src/transfer/templates.rs` ends up asking home, which lacks one that was made on a host.
 Why they were then taken to fit at home is not known. With no other host, they are not.
+A debug log shows all four frozen again, whole, within 0.1 s of their refusals and at the same time. So it is not `Evacuation` that orders those moves, since that takes two at a time and brings one home at a time.
 
 ## Test
 `tests/cases/forks-beside-cut`, which is expected to fail. It passes with `CONTROL=1`.

@@ -1,6 +1,7 @@
 //! The address under which this node is known: following it when it changes, and noticing a second machine with this node's name.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use rand::seq::IteratorRandom;
 
 use crate::{Daemon, seeds};
 
-const PAUSE: Duration = Duration::from_secs(2);
+/// Homes have to hear of a new address, and dial it, before they take their guests here for lost.
+const PAUSE: Duration = Duration::from_millis(500);
 /// A twin is forgotten when it has not been heard for this long.
 const TWIN_MEMORY: Duration = Duration::from_mins(5);
 
@@ -48,6 +50,8 @@ impl Daemon {
                 tracing::info!(%address, "this node has a new address");
                 self.gossip.members.borrow_mut().change_address(address);
                 self.peers.close_all();
+                let homes = BTreeSet::from_iter(self.runners.borrow().iter().map(|runner| runner.home.clone()));
+                homes.iter().filter(|home| *home != self.node()).for_each(|home| self.send_report(home));
                 last_held = Some(address);
             }
             tokio::time::sleep(PAUSE).await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use roam_protocol::lease::RENEWAL_NS;
 use roam_protocol::placement::Pressure;
 use tokio::time::sleep;
 
@@ -22,6 +23,8 @@ pub fn is_drained_for_good() -> bool {
 
 /// A daemon that has just started knows of no guests until their runners have found it.
 const RUNNERS_RETURN: Duration = Duration::from_secs(2);
+/// The hosts of this node's own jobs learn from their next renewal that it may be suspended.
+const HOSTS_HEAR: Duration = Duration::from_nanos(3 * RENEWAL_NS);
 
 impl Daemon {
     pub async fn drain(&self, draining: bool) -> Result<()> {
@@ -45,6 +48,10 @@ impl Daemon {
         self.placing.tell(|placer| placer.ledger.set_drain(Some(Pressure::Shutdown)));
         let began = self.now();
         sleep(RUNNERS_RETURN.saturating_sub(began)).await;
+        if !self.keepers.borrow().is_empty() {
+            self.keepers.borrow().tell_of_sleep(2 * LONGEST_WAIT);
+            sleep(HOSTS_HEAR).await;
+        }
         let (_, bytes) = self.placing.guests_use();
         let sign_due = began + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
         let deadline = || (self.runners.borrow().last_evacuating.max(sign_due) + PATIENCE).min(began + LONGEST_WAIT);

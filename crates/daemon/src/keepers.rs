@@ -79,6 +79,10 @@ impl Keepers {
         self.connected.values().for_each(|keeper| _ = keeper.outbox.try_send(ToKeeper::LeaveHosts));
     }
 
+    pub fn tell_of_sleep(&self, within: Duration) {
+        self.connected.values().for_each(|keeper| _ = keeper.outbox.try_send(ToKeeper::MaySleep(within)));
+    }
+
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }
@@ -338,6 +342,10 @@ impl Daemon {
             FromKeeper::AskRenewal(node) => {
                 let (daemon, outbox) = (self.clone(), outbox.clone());
                 spawn_local(async move { outbox.try_send(ToKeeper::Notice(daemon.renewal_notice(&node).await?)).ok() });
+            }
+            FromKeeper::AskAddress(host) => {
+                let peer = self.gossip.members.borrow().get(&host).map(|known| known.member.peer());
+                peer.map(|peer| outbox.try_send(ToKeeper::Address(peer)).is_ok());
             }
             FromKeeper::AskSurroundings => {
                 let (daemon, outbox, job) = (self.clone(), outbox.clone(), job.clone());

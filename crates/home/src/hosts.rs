@@ -16,7 +16,7 @@ use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTO
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Order, Report, Step, ToHome, ToHost};
 use roam_protocol::listing::EventKind;
-use roam_protocol::local::{Advice, FromKeeper, Reservation, Wish};
+use roam_protocol::local::{FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::Notify;
@@ -66,10 +66,8 @@ pub async fn connect(job: &Arc<Job>, peer: Peer, reservation: u64) -> anyhow::Re
     host.reserved(reservation).await
 }
 
-pub fn note_address(job: &Job, advice: &Advice) {
-    if let Advice::Answer { host: Some(peer), .. } = advice {
-        job.hosts.borrow().get(&peer.node).inspect(|host| host.address.set(peer.address));
-    }
+pub fn note_address(job: &Job, peer: &Peer) {
+    job.hosts.borrow().get(&peer.node).inspect(|host| host.address.set(peer.address));
 }
 
 /// Brings the CPU times of the job's bodies up to date, as far as their hosts answer at once.
@@ -329,6 +327,9 @@ impl Listener {
     }
 
     fn on_doubt(&self) {
+        if !self.job.daemon.is_away() {
+            self.job.daemon.send(FromKeeper::AskAddress(self.host.peer.node.clone()));
+        }
         self.fail_moves();
         if self.job.spec.recovery.is_none() && self.host.is_nearly_lost() && self.guests().next().is_some() {
             self.job.losses.expect();
@@ -387,7 +388,9 @@ impl Listener {
 
     fn on_holding(&self, file: FileId, holding: Holding) {
         let (mut relays, peer) = (self.job.relays.borrow_mut(), self.host.peer.clone());
-        let name = |source| self.host.outbox.send(ToHost::Delivery(file, Delivery::Source(source)));
+        let latest = |peer: Peer| self.job.hosts.borrow().get(&peer.node).map_or(peer, |host| host.latest_peer());
+        let name =
+            |source: Option<Peer>| self.host.outbox.send(ToHost::Delivery(file, Delivery::Source(source.map(latest))));
         match holding {
             Holding::Wants => name(relays.wants(file, peer)),
             Holding::Waits => relays.hurry(file, &peer).into_iter().map(Some).for_each(name),

@@ -17,6 +17,7 @@ use roam_protocol::input::{Answer, ToInput};
 use roam_protocol::lease::TERM_NS;
 use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost, Transfer};
 use roam_protocol::local::FromRunner;
+use tokio::task::JoinSet;
 
 use crate::runner::Runner;
 use crate::session::{Arrival, BodyHandle, Session};
@@ -45,6 +46,18 @@ struct Current {
     number: u64,
     attempt: u64,
     bytes: Weak<Resumable>,
+    /// The task that holds its socket, which must end with it.
+    outlasting: Weak<Cell<JoinSet<Infallible>>>,
+}
+
+impl Current {
+    /// See `link::outlast_closed_window`. A link with a log does not depend on its connection.
+    fn outlast(&self, stream: &Stream, is_logged: bool) -> std::io::Result<()> {
+        if let Some(outlasting) = self.outlasting.upgrade().filter(|_| !is_logged) {
+            outlasting.set(JoinSet::from_iter([link::outlast_closed_window(stream)?]));
+        }
+        Ok(())
+    }
 }
 
 impl Links {
@@ -76,10 +89,7 @@ impl Links {
                 Purpose::Link { number, cpu, is_logged, patches_libc } => {
                     ensure!(peer == runner.spec.home, "{peer} is not the job's home");
                     runner.transport.serve_home_at(stream.get_ref().0.tcp.peer_addr()?.ip());
-                    link::narrow(&stream)?;
-                    if is_logged {
-                        link::persist(&stream)?;
-                    }
+                    link::narrow(&stream).and(link::persist(&stream))?;
                     roam_faults::job_point("greeted").await;
                     self.serve(stream, number, cpu, is_logged, patches_libc).await?;
                 }
@@ -106,6 +116,7 @@ impl Links {
         current.attempt = attempt;
         self.runner.transport.serve_home_at(stream.get_ref().0.tcp.peer_addr()?.ip());
         link::narrow(&stream).and(link::persist(&stream))?;
+        current.outlast(&stream, self.session().is_none_or(|session| session.is_logged))?;
         drop(bytes.detach(Health::Reset));
         frame::write(&mut stream, &Some(bytes.received())).await?;
         Ok(bytes.attach(stream, received)?)
@@ -131,12 +142,13 @@ impl Links {
         let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
         frame::write(&mut stream, &answer).await?;
         let session = session?;
-        // A link that can be resumed does not depend on its connection.
-        let outlasting = (!is_logged).then(|| link::outlast_closed_window(&stream)).transpose()?;
+        let outlasting = Rc::default();
+        let next = Current { number, outlasting: Rc::downgrade(&outlasting), ..Current::default() };
+        next.outlast(&stream, is_logged)?;
         let (bytes, mut current) = (Rc::new(Resumable::new(stream, is_logged)), self.current.lock().await);
         check_newest()?;
         self.session.replace(Rc::downgrade(&session));
-        *current = Current { number, attempt: 0, bytes: Rc::downgrade(&bytes) };
+        *current = Current { bytes: Rc::downgrade(&bytes), ..next };
         drop(current);
         let (inbox, had_lease_at_reset) = (LinkReader(session.clone(), bytes.clone()), Cell::new(false));
         let outcome = tokio::select! {
@@ -147,7 +159,6 @@ impl Links {
             outcome = session.run(&bytes) => outcome,
             outcome = growth::guard(&session) => outcome,
             never = tell_of_shutdown(&session) => match never {},
-            Some(never) = async { Some(outlasting?.await) } => match never {},
             () = await_final_reset(&session, &bytes, &had_lease_at_reset), if is_logged => Ok(()),
         };
         if !session.has_lease() && !had_lease_at_reset.get() {
@@ -194,7 +205,8 @@ impl Recipient for LinkReader {
     fn message(&self, message: ToHost) {
         let session = &self.0;
         match message {
-            ToHost::Renewed { asked_ns, token, received } => {
+            ToHost::Renewed { asked_ns, token, received, may_sleep } => {
+                session.may_home_sleep.set(may_sleep);
                 self.1.acknowledge(received);
                 session.on_renewal(asked_ns, token)
             }

@@ -28,17 +28,28 @@ pub enum Health {
 
 struct State<S> {
     connection: Option<S>,
-    /// `None` if the link ends with its first connection.
-    kept: Option<Unacknowledged>,
+    kept: Unacknowledged,
+    /// Otherwise only a connection that has not failed can be replaced.
+    outlasts_errors: bool,
     received: u64,
     health: watch::Sender<Health>,
     waiter: Waker,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Resumable<S> {
-    pub fn new(connection: S, may_resume: bool) -> Self {
-        let (kept, health) = (may_resume.then(Unacknowledged::default), watch::Sender::new(Health::Connected));
-        Self(State { connection: Some(connection), kept, received: 0, health, waiter: Waker::noop().clone() }.into())
+    pub fn new(connection: S, outlasts_errors: bool) -> Self {
+        let (kept, health) = (Unacknowledged::default(), watch::Sender::new(Health::Connected));
+        Self(
+            State {
+                connection: Some(connection),
+                kept,
+                outlasts_errors,
+                received: 0,
+                health,
+                waiter: Waker::noop().clone(),
+            }
+            .into(),
+        )
     }
 
     /// How many bytes have been read. The other end is to be told of that now and then, for its `acknowledge`.
@@ -47,7 +58,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Resumable<S> {
     }
 
     pub fn acknowledge(&self, received: u64) {
-        self.0.lock().kept.iter_mut().for_each(|kept| kept.acknowledge(received));
+        self.0.lock().kept.acknowledge(received);
     }
 
     pub fn health(&self) -> watch::Receiver<Health> {
@@ -64,7 +75,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Resumable<S> {
     /// Goes on over this connection, at whose other end so many bytes have been read. The next write or flush sends the rest.
     pub fn attach(&self, connection: S, received: u64) -> io::Result<()> {
         let mut state = self.0.lock();
-        if !state.kept.as_mut().is_some_and(|kept| kept.rewind(received)) {
+        if !state.kept.rewind(received) {
             return Err(io::Error::new(ErrorKind::InvalidData, "the link cannot go on from there"));
         }
         state.connection = Some(connection);
@@ -82,9 +93,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Resumable<S> {
         use ErrorKind::*;
         let mut state = self.0.lock();
         match step(&mut state, context) {
-            outcome if state.kept.is_none() => return outcome,
             Poll::Pending => {}
-            Poll::Ready(Err(error)) => {
+            Poll::Ready(Err(error)) if state.outlasts_errors => {
                 state.health.send_replace(match error.kind() {
                     TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown | ConnectionAborted => {
                         Health::TimedOut
@@ -105,10 +115,10 @@ impl<S: AsyncWrite + Unpin> State<S> {
     /// The connection, once it has taken all that is kept.
     fn poll_sent(&mut self, context: &mut Context) -> Poll<io::Result<Pin<&mut S>>> {
         let Some(connection) = &mut self.connection else { return Poll::Pending };
-        while let Some(kept) = self.kept.as_mut().filter(|kept| !kept.unsent().is_empty()) {
-            match ready!(Pin::new(&mut *connection).poll_write(context, kept.unsent()))? {
+        while !self.kept.unsent().is_empty() {
+            match ready!(Pin::new(&mut *connection).poll_write(context, self.kept.unsent()))? {
                 0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                count => kept.note_sent(count),
+                count => self.kept.note_sent(count),
             }
         }
         Poll::Ready(Ok(Pin::new(connection)))
@@ -130,12 +140,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for &Resumable<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for &Resumable<S> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll(context, |state, context| {
-            let is_kept = state.kept.is_some();
-            let connection = ready!(state.poll_sent(context))?;
-            if !is_kept {
-                return connection.poll_write(context, bytes);
-            }
-            state.kept.iter_mut().for_each(|kept| kept.add(bytes));
+            ready!(state.poll_sent(context))?;
+            state.kept.add(bytes);
             Poll::Ready(Ok(bytes.len()))
         })
     }

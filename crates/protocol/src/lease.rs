@@ -7,7 +7,7 @@ const SECOND_NS: u64 = 1_000_000_000;
 
 pub const RENEWAL_NS: u64 = SECOND_NS / 4;
 pub const TERM_NS: u64 = 5 * SECOND_NS;
-/// How long after a lease has ended its bodies are surely stopped, if they may be replayed. Home has not given them up by then.
+/// How long after a lease has ended its bodies are surely stopped. Home has not given them up by then.
 pub const OVERDUE_NS: u64 = (LOST_AFTER_NS - TERM_NS) * 3 / 4;
 /// How long after it has granted a lease home may take the bodies for stopped, however the link has ended.
 pub const STOPPED_AFTER_NS: u64 = TERM_NS + OVERDUE_NS + RENEWAL_NS;
@@ -20,7 +20,7 @@ pub const DOUBTED_AFTER_NS: u64 = 2 * SECOND_NS;
 const PROBED_AFTER_NS: u64 = SECOND_NS;
 /// How long frozen bodies keep their memory for a home that may only be paused.
 pub const ABANDON_AFTER_NS: u64 = 600 * SECOND_NS;
-/// The same for those of a job that is to be recovered, whose home may be suspended overnight.
+/// The same if the job is to be recovered, or home has said that it may be suspended, which can last a night.
 pub const REJOINABLE_NS: u64 = 16 * 3600 * SECOND_NS;
 /// How long after a link has ended in silence a host keeps the later images of that home. They take only its disk.
 pub const IMAGES_KEPT_NS: u64 = 3600 * SECOND_NS;
@@ -123,6 +123,11 @@ impl RoundTripTimer {
         self.awake_ns += now_ns.saturating_sub(self.looked_ns).min(SECOND_NS);
         self.looked_ns = now_ns;
         self.awake_ns - self.echoed_ns >= Self::LOST_AFTER_NS
+    }
+
+    /// Home has not listened until now. No request that was made meanwhile is granted.
+    pub fn begin_anew(&mut self, now_ns: u64) {
+        *self = Self { awake_ns: self.awake_ns + Self::FRESH_NS + 1, looked_ns: now_ns, echoed_ns: self.awake_ns };
     }
 
     /// A host that is back after a fault answers at once, but may be lost before it has echoed a new token.

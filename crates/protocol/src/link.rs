@@ -71,6 +71,8 @@ pub enum ToHost {
         token: u64,
         /// How many of the link's bytes the sender has had: see `rejoin`.
         received: u64,
+        /// Home may be about to be suspended.
+        may_sleep: bool,
     },
     Order(Epoch, Order),
     /// Answers the `Ask` that has this number.

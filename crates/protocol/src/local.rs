@@ -313,6 +313,8 @@ pub enum FromKeeper {
     Roll(RollChange),
     /// Answered by [`ToKeeper::Surroundings`].
     AskSurroundings,
+    /// This host is silent, perhaps because it has another address.
+    AskAddress(NodeId),
     /// Losses that are no news, but may be missing from the job's file.
     PastLosses(Vec<Event>),
 }
@@ -334,6 +336,10 @@ pub enum ToKeeper {
     LeaveHosts,
     Surroundings(Surroundings),
     Contact(crate::rejoin::Contact),
+    /// Home is about to be switched off or suspended, within this time.
+    MaySleep(std::time::Duration),
+    /// Where a host is now.
+    Address(Peer),
     /// Word of who is a member, for the process's identity to heed.
     Notice(Vec<u8>),
 }

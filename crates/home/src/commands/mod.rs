@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use roam_net::local::{Incoming, LineReceiver};
 use roam_os::clock::now_ns;
 use roam_protocol::listing::MoveRow;
-use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
+use roam_protocol::local::{Advice, Answer, Destination, FromKeeper, Question, ToKeeper};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::hosts;
@@ -50,9 +50,12 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
                 job.balancer.tell(|policy, _| policy.reconnected());
             }
             Incoming::Message(ToKeeper::Advice(advice), _) => {
-                hosts::note_address(&job, &advice);
+                if let Advice::Answer { host: Some(peer), .. } = &advice {
+                    hosts::note_address(&job, peer);
+                }
                 job.balancer.advise(advice);
             }
+            Incoming::Message(ToKeeper::Address(peer), _) => hosts::note_address(&job, &peer),
             Incoming::Message(ToKeeper::SpareCores(cores), _) => job.reports.summary.note_demand(&job.processes, cores),
             Incoming::Message(ToKeeper::Surroundings(around), _) => {
                 tokio::task::spawn_local(limit::tell_terminal(job.clone(), around));
@@ -61,6 +64,7 @@ pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
                 job.links.outages().note_contact(contact);
                 job.reports.is_home_cut_off.set(job.links.outages().is_home_cut_off());
             }
+            Incoming::Message(ToKeeper::MaySleep(within), _) => job.links.outages().expect_sleep(within),
             Incoming::Message(ToKeeper::LeaveHosts, _) => {
                 let hosts: HashSet<_> = job.processes.all().iter().filter_map(|record| record.host()).collect();
                 hosts.into_iter().for_each(|host| _ = job.last_calls.send(host));

@@ -25,8 +25,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::host::Host;
 use super::pass::Passes;
-use super::rejoining::Redialler;
+use super::rejoining::{Redialler, Route};
 use super::shared::Shared;
+use super::suspends::Suspends;
 use crate::calls::budget::Room;
 use crate::calls::direct::Batch;
 
@@ -60,6 +61,7 @@ struct Connection {
     arrears_mark: AtomicU64,
     silence: Mutex<SilenceTimer>,
     round_trips: Mutex<RoundTripTimer>,
+    suspends: Mutex<Suspends>,
     batch: Mutex<Batch>,
     /// For the large call that comes next. The sender is dropped when that has come.
     room: Mutex<Option<(Room, oneshot::Sender<()>)>>,
@@ -76,8 +78,8 @@ pub async fn run(
     incoming: mpsc::Sender<Incoming>,
 ) -> anyhow::Error {
     let node = host.peer.node.clone();
-    let bytes = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
-        Ok(Ok(stream)) => Resumable::new(stream, shared.is_logged),
+    let (route, bytes) = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
+        Ok(Ok(stream)) => (Route::of(&stream), Resumable::new(stream, shared.is_logged)),
         Ok(Err(error)) => return error,
         Err(_) => return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}"),
     };
@@ -92,20 +94,21 @@ pub async fn run(
         arrears_mark,
         silence,
         round_trips,
+        suspends: Suspends::new().into(),
         batch,
         room,
         is_flooded,
     };
     let Connection { shared, host, bytes, silence, .. } = &connection;
-    let redialler =
-        Redialler { identity: &shared.identity, key: shared.key, peer: &|| host.latest_peer(), number, bytes };
+    let (identity, key, in_any_silence) = (&shared.identity, shared.key, shared.is_logged);
+    let redialler = Redialler { identity, key, peer: &|| host.latest_peer(), number, bytes, route, in_any_silence };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
         error = channel::read(bytes, &connection) => error,
         error = host.direct.serve() => error,
         error = host.outbox.write(bytes, || connection.preface()) => error,
-        error = redialler.run(|| silence.lock().is_doubted()), if shared.is_logged => error,
+        error = redialler.run(|| silence.lock().is_doubted()) => error,
     };
     tracing::debug!(%node, %error, "a link broke");
     // A runner that closes the link takes its bodies with it, and one that is cut off for cause is not trusted to keep
@@ -186,13 +189,22 @@ impl Connection {
             // Or the start of a replay would depend on whether a reply happened to be on its way. This grants no lease.
             // After a suspend it also tells the host that home's window is open again.
             if self.silence.lock().is_probe_due() {
-                self.host.outbox.send_urgently(ToHost::Renewed {
-                    asked_ns: None,
-                    token,
-                    received: self.bytes.received(),
-                });
+                self.renew(None, token);
             }
         }
+    }
+
+    fn renew(&self, asked_ns: Option<u64>, token: u64) {
+        let (received, may_sleep) = (self.bytes.received(), self.shared.outages.may_home_sleep());
+        self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token, received, may_sleep })
+    }
+
+    /// What the host says may hold readings that home's clock has yet to reach, though none past the end of its lease. So the suspend
+    /// lasts until then for the whole thread, whose other links need the same. The next lease must answer a new request, since only
+    /// that shows the host how far it has run ahead.
+    fn overtake_hosts_clock(&self) {
+        std::thread::sleep(Duration::from_nanos(self.host.stopped_by_ns.load(Relaxed).saturating_sub(monotonic_ns())));
+        self.round_trips.lock().begin_anew(monotonic_ns());
     }
 
     /// Returns false if the host has asked already.
@@ -227,6 +239,9 @@ impl Recipient for Connection {
     type Message = ToHome;
 
     fn heard(&self) {
+        if self.suspends.lock().has_woken() {
+            self.overtake_hosts_clock();
+        }
         self.silence.lock().heard();
     }
 
@@ -240,8 +255,7 @@ impl Recipient for Connection {
                 let asked_ns = (round_trips.hear(token) && is_up_to_date).then_some(asked_ns);
                 self.host.is_behind.store(round_trips.is_behind(), Relaxed);
                 asked_ns.inspect(|_| note_lease(&self.host));
-                let (token, received) = (round_trips.token(), self.bytes.received());
-                self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token, received })
+                self.renew(asked_ns, round_trips.token())
             }
             ToHome::Ask(epoch, ask) => {
                 let is_up_to_date = self.host.check_of_guests();

@@ -11,6 +11,7 @@ mod pass;
 mod rejoining;
 mod shared;
 mod stamp;
+mod suspends;
 
 use std::collections::HashMap;
 use std::io;

@@ -1,8 +1,9 @@
-//! Keeping a link through an outage, for a job that is to be recovered: see `roam_protocol::rejoin`.
+//! Keeping a link through a change of address, and through an outage if its job is to be recovered: see `roam_protocol::rejoin`.
 
 use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roam_net::frame;
 use roam_net::identity::Identity;
@@ -24,6 +25,8 @@ pub struct Outages {
     /// The site's limit on a wait.
     longest: Duration,
     contact: Locked<Contact>,
+    /// Home has said that it may be suspended by then.
+    may_sleep_by: Locked<Option<Instant>>,
     /// Each link holds a reference to the first, and to the second while its host is doubted.
     linked: Arc<()>,
     doubted: Arc<()>,
@@ -45,6 +48,14 @@ impl Outages {
 
     pub fn note_contact(&self, contact: Contact) {
         self.contact.update(|earlier| contact.after(earlier));
+    }
+
+    pub fn expect_sleep(&self, within: Duration) {
+        self.may_sleep_by.set(Instant::now().checked_add(within));
+    }
+
+    pub(super) fn may_home_sleep(&self) -> bool {
+        self.may_sleep_by.get() > Some(Instant::now())
     }
 
     pub fn is_home_cut_off(&self) -> bool {
@@ -71,6 +82,25 @@ impl Vigil<'_> {
     }
 }
 
+/// The addresses of a connection's two ends, unless it has failed at once.
+#[derive(Clone, Copy)]
+pub struct Route(Option<(SocketAddr, SocketAddr)>);
+
+impl Route {
+    pub fn of(stream: &Stream) -> Self {
+        let tcp = &stream.get_ref().0.tcp;
+        Self(tcp.local_addr().ok().zip(tcp.peer_addr().ok()))
+    }
+
+    /// Whether one of the nodes no longer has its address.
+    fn is_gone(self, peer: &Peer) -> bool {
+        self.0.is_some_and(|(own, other)| {
+            other.ip() != peer.address.ip() && !other.ip().is_loopback()
+                || UdpSocket::bind((own.ip(), 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+        })
+    }
+}
+
 /// Gives a link a new connection whenever the old one has failed, or is silent. That may well come to life again, but TCP can
 /// take minutes to find out.
 pub struct Redialler<'a> {
@@ -80,23 +110,29 @@ pub struct Redialler<'a> {
     /// That of the link.
     pub number: u64,
     pub bytes: &'a Resumable,
+    pub route: Route,
+    /// Otherwise it dials only if the route is gone.
+    pub in_any_silence: bool,
 }
 
 impl Redialler<'_> {
     /// Returns when the link is beyond that.
-    pub async fn run(self, is_doubted: impl Fn() -> bool) -> io::Error {
+    pub async fn run(mut self, is_doubted: impl Fn() -> bool) -> io::Error {
         let (mut changes, health) = (self.bytes.health(), self.bytes.health());
-        let is_needed = || *health.borrow() != Health::Connected || is_doubted();
         // The last connection stays open until the runner has let go of it, which would take its end for that of the link.
         let (mut attempt, mut old) = (0, None);
         loop {
             let _ = timeout(LOOK_PERIOD, changes.wait_for(|health| *health == Health::Reset)).await;
+            let (before, peer) = (*health.borrow(), (self.peer)());
+            let is_needed = || {
+                *health.borrow() != Health::Connected
+                    || is_doubted() && (self.in_any_silence || self.route.is_gone(&peer))
+            };
             let needless = async {
-                while is_needed() {
+                while is_needed() && (self.peer)() == peer {
                     sleep(LOOK_PERIOD).await;
                 }
             };
-            let (before, peer) = (*health.borrow(), (self.peer)());
             let dialled = tokio::select! {
                 biased;
                 () = needless => continue,
@@ -110,8 +146,9 @@ impl Redialler<'_> {
             };
             attempt += 1;
             old = self.bytes.detach(Health::TimedOut).or(old);
+            let route = Route::of(&stream);
             match self.resume(stream, attempt).await {
-                Ok(()) => old = None,
+                Ok(()) => (old, self.route) = (None, route),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => return error,
                 Err(error) => tracing::debug!(node = %peer.node, %error, "a link has not been resumed yet"),
             }

@@ -68,6 +68,7 @@ pub struct Session {
     lease: Cell<Lease>,
     /// From the latest renewal, to be echoed.
     token: Cell<u64>,
+    pub may_home_sleep: Cell<bool>,
     lapsed: Cell<bool>,
     resting: Cell<bool>,
     replaced: Notify,
@@ -121,6 +122,7 @@ impl Session {
             pace: Pace::default(),
             lease: Cell::new(lease),
             token: Cell::new(0),
+            may_home_sleep: Cell::new(false),
             lapsed: Cell::new(false),
             resting: Cell::new(false),
             replaced: Notify::new(),
@@ -213,7 +215,7 @@ impl Session {
         self.resting.get()
     }
 
-    /// When bodies that may be replayed must have stopped, on `CLOCK_BOOTTIME`, unless the lease is renewed.
+    /// When the bodies must have stopped, on `CLOCK_BOOTTIME`, unless the lease is renewed.
     pub fn overdue_ns(&self) -> u64 {
         self.lease.get().end_ns() + OVERDUE_NS
     }
@@ -278,7 +280,7 @@ impl Session {
         let is_at_home = self.runner.spec.home == self.runner.spec.node.node;
         loop {
             let asked_ns = lease_now_ns();
-            if self.lease.get().is_abandoned(asked_ns, self.is_logged) && !is_at_home {
+            if self.lease.get().is_abandoned(asked_ns, self.is_logged || self.may_home_sleep.get()) && !is_at_home {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }
             self.check_lease();
