@@ -1,14 +1,16 @@
-# A later signal takes the place of a fatal one
+# A signal that closely followed a fatal one took its place
 
 Found by a model testing the core.
 
-## How it showed
-A parent sends its child SIGTERM and at once SIGKILL, as `terminate()` and `kill()` do. Natively the status is always SIGTERM. Under a plain `roam run` it was SIGKILL for 30 children of 30, in 3 runs of 3. A SIGHUP wins now and then, and both do so less often for a child that is away. A SIGSTOP behind a fatal signal with a higher number leaves the child stopped and alive.
+**How it showed.** A parent sent SIGTERM and at once SIGKILL, and was told of SIGKILL for 30 children of 30. A SIGSTOP behind a fatal signal could leave the child alive.
 
-The case first checks that it never happens without roam. With the first signal alone, the status was always right.
+**Cause.** Linux settles the status inside `kill` only for a process that is not traced.
 
-## Cause
-By reading: Linux settles the status inside `kill` only for a process that is not traced. A traced one has to take the signal and be resumed with it. A SIGKILL ends it before that, and of two pending signals it takes the lower first. `home/src/process/kills.rs` makes `kill` wait only for a victim with several threads.
+**Fix.** The keeper notes that a `kill` is going to end a process. A later `kill` with another signal waits at its entry until that one is exiting, for half a second at most.
+We did not make the first `kill` wait, as it does for a process with threads, since a parent would then end 2,000 workers one after another.
 
-## State
-Open. `tests/cases/later-signal-wins` shows it, and is expected to fail.
+**Test.** `tests/cases/later-signal-wins`.
+
+**Cost.** A `kill` with SIGKILL or SIGSTOP now stops for the keeper too.
+
+**What is left.** Signals from outside the job, or by other calls, are not held back.

@@ -156,9 +156,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),
-            _ if nr == __NR_kill => {
-                Decision::when(is!(1: 0, SIGKILL, SIGSTOP, SIGCONT, SIGCHLD, SIGURG, SIGWINCH), ALLOW, TRACE)
-            }
+            _ if nr == __NR_kill => Decision::when(is!(1: 0, SIGCONT, SIGCHLD, SIGURG, SIGWINCH), ALLOW, TRACE),
             _ if nr == __NR_mmap => {
                 let is_plain = is!(3 & (MAP_TYPE | MAP_ANONYMOUS) => MAP_PRIVATE | MAP_ANONYMOUS);
                 let if_large = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());

@@ -180,7 +180,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(inotify_add_watch) => {
                 call.args[2] as u32 & (libc::IN_OPEN | libc::IN_ACCESS | libc::IN_CLOSE_NOWRITE) != 0
             }
-            Some(kill) => ![0, 9, 17, 18, 19, 23, 28].contains(&(call.args[1] as i32)),
+            Some(kill) => ![0, 17, 18, 23, 28].contains(&(call.args[1] as i32)),
             Some(mmap) => {
                 let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS);
                 let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;

@@ -2,7 +2,9 @@
 //!
 //! Natively, a fatal signal ends every thread before `kill` returns. A traced process dies only once one thread has stopped
 //! for the signal and been resumed. Until then its other threads run on, and could answer the killer or exit by themselves.
+//! A later signal could even take the place of the first, so a further `kill` of any such process waits for its end.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
@@ -14,13 +16,13 @@ use tokio::time::Instant;
 use super::Process;
 use super::thread::{Thread, Threads};
 use crate::job::Job;
+use crate::record::Record;
 use crate::trace::containers::is_first_process;
 use crate::trace::disposition::Action;
 
 /// A victim that takes longer is frozen for a move, or busy freeing its memory.
 const PATIENCE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(1);
-const PROCESS_GROUP_FIELD: usize = 5;
 
 /// A `kill` that is going to end threaded processes of the job.
 pub struct Kill {
@@ -33,18 +35,15 @@ pub struct Kill {
 impl Kill {
     /// For a thread that is entering `kill`.
     pub fn foresee(job: &Job, tid: Pid, args: &[u64; 6]) -> Option<Kill> {
-        let group_of = |pid: Pid| Stat::of_thread(pid.0).ok().map(|stat| stat.field(PROCESS_GROUP_FIELD));
-        let members = |group| {
-            let pids = job.processes.all().into_iter().map(|record| record.pid);
-            pids.filter(|pid| group_of(*pid) == Some(group)).collect()
-        };
-        let mut victims: Vec<_> = match args[0] as i32 {
-            0 => members(group_of(tid)?),
-            pid @ 1.. => vec![Pid(pid)],
-            group => members(group.unsigned_abs().into()),
-        };
-        victims.retain(|pid| dies_with_threads(job, *pid, args[1] as i32).unwrap_or(false));
-        (!victims.is_empty()).then(|| Kill { victims, deadline: Instant::now() + PATIENCE, next_look: None })
+        let (signal, deadline) = (args[1] as i32, Instant::now() + PATIENCE);
+        let mut victims = if signal == libc::SIGKILL { Vec::new() } else { targets(job, tid, args) };
+        victims.retain(|record| {
+            let Some(threads) = dying_threads(job, record, signal) else { return false };
+            record.facts.borrow_mut().doom = Some((signal, deadline.into_std()));
+            threads > 1
+        });
+        let victims = Vec::from_iter(victims.iter().map(|record| record.pid));
+        (!victims.is_empty()).then_some(Kill { victims, deadline, next_look: None })
     }
 
     pub fn next_look(&self) -> Option<Instant> {
@@ -75,18 +74,42 @@ impl Process {
     }
 }
 
-fn dies_with_threads(job: &Job, pid: Pid, signal: i32) -> Option<bool> {
+/// The processes of the job that a `kill` by this thread is for.
+fn targets(job: &Job, tid: Pid, args: &[u64; 6]) -> Vec<Arc<Record>> {
+    let group_of = |pid: Pid| Stat::of_thread(pid.0).ok().map(|stat| stat.group());
+    let group = match args[0] as i32 {
+        0 => group_of(tid),
+        pid @ 1.. => return Vec::from_iter(job.record(Pid(pid))),
+        group => group.checked_neg(),
+    };
+    job.processes.all().into_iter().filter(|record| group.is_some() && group_of(record.pid) == group).collect()
+}
+
+/// For a thread of `caller` that is entering `kill`. Returns once those whom another signal is ending have their status.
+pub async fn await_earlier_kills(job: &Job, caller: Pid, tid: Pid, args: &[u64; 6]) {
+    const FLAGS_FIELD: usize = 9;
+    let is_alive =
+        |pid: Pid| Stat::of_thread(pid.0).is_ok_and(|it| it.field(FLAGS_FIELD) & libc::PF_EXITING as u64 == 0);
+    for record in targets(job, tid, args).iter().filter(|record| record.pid != caller) {
+        let doom = record.facts.borrow().doom.filter(|(signal, _)| *signal != args[1] as i32);
+        while doom.is_some_and(|(_, deadline)| Instant::now() < deadline.into()) && is_alive(record.pid) {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
+
+/// How many threads the process has, if the signal is going to end it.
+fn dying_threads(job: &Job, record: &Record, signal: i32) -> Option<u64> {
     // A thread shows the signals that it is waiting for as unblocked.
-    let is_awaited = job.record(pid)?.facts.borrow().awaited_signals & signal_bit(signal) != 0;
+    let (pid, is_awaited) = (record.pid, record.facts.borrow().awaited_signals & signal_bit(signal) != 0);
     let status = Fields::of(pid.0, "status").ok()?;
-    let is_fatal = Action::of(&status, signal) == Action::Terminate && !job.tracer.is_job_stopped(pid.0);
-    if is_awaited || !is_fatal || status.number("Threads", 10) < 2 {
-        return Some(false);
+    if is_awaited || Action::of(&status, signal) != Action::Terminate || job.tracer.is_job_stopped(pid.0) {
+        return None;
     }
     let tids = std::fs::read_dir(format!("/proc/{pid}/task")).ok()?;
     let mut statuses =
         tids.filter_map(|entry| Fields::of(entry.ok()?.file_name().to_str()?.parse().ok()?, "status").ok());
-    Some(statuses.any(|status| accepts(&status, signal)))
+    (accepts(&status, signal) || statuses.any(|status| accepts(&status, signal))).then(|| status.number("Threads", 10))
 }
 
 /// A first thread that has ended before the others still shows the mask that it had.

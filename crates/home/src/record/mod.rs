@@ -156,6 +156,8 @@ pub struct Facts {
     pub awaited_signals: u64,
     /// Those that the job has sent to one of its threads since then, with the details of a signal for the whole process.
     pub aimed_signals: u64,
+    /// A signal from the job that is going to end it, and until when a later one waits for that.
+    pub doom: Option<(i32, Instant)>,
     /// The children that run in its memory. They have no record of their own until they exec.
     pub vfork_children: BTreeSet<Pid>,
     /// Its threads have been listed since its last exec, so it must have no spare one.

@@ -12,7 +12,7 @@ use super::{accounting, recipients};
 use crate::process::Process;
 use crate::process::at_exit::AtExit;
 use crate::process::child_ends::withhold_exit_signal;
-use crate::process::kills::Kill;
+use crate::process::kills::{Kill, await_earlier_kills};
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::{State, Thread};
 use crate::trace::details;
@@ -206,7 +206,10 @@ impl Process {
             }
             Purpose::AwaitSignal => self.before_signal_wait(tid, &args)?,
             Purpose::NoteChildAction if args[0] as i32 == libc::SIGCHLD => self.note_child_action(tid, args[1]),
-            Purpose::AwaitVictims => self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args),
+            Purpose::AwaitVictims => {
+                Box::pin(await_earlier_kills(&self.job, self.pid, tid, &args)).await;
+                self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args);
+            }
             Purpose::KeepChildTraced => keep_child_traced(self.thread(tid)?, nr, *call).await?,
             Purpose::CatchStubsEnd => anyhow::ensure!(call.rip != code::halted(), "a thread ran into the stub's end"),
             Purpose::ReapTraced => self.before_wait(nr),
