@@ -25,3 +25,4 @@ Four things had to follow, all found by reading:
 **Tests.** `tests/cases/brake-undoes-stop`, `brake-loses-sigcont`, and those in `brake/mod.rs`. The unit test of the resending went with that code.
 
 **Costs.** A thread is left to the samples while it blocks signal 33. The keeper reads the kernel's types at the start of each job, and without them has no brake.
+On a busy machine, 30 runs of `roam run true` took 27 ms each, against 15 ms before.
