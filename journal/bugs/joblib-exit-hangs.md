@@ -35,7 +35,7 @@ All three had tried to speed up the late workers. But 22 starts on one core take
 A process that execs with four or more pipes beyond its standard streams is taken for a pool's worker (`sched/src/job/pools.rs`). None of a pool leaves home before all have started, and until then they have turns side by side without rests.
 That ends when none is loading any more and one computes, when home runs short of memory, or after 25 s, for the promise of 30 s. It is not done for pools of up to four more workers than home has cores, or over 32 for each.
 
-It passed both runs on cores that were only partly busy. Beside a compiler, with native runs of 25 and 34 s, both hung.
+It passed all three runs on cores that were only partly busy. Beside a compiler, with native runs of 25 and 34 s, both hung.
 
 ## Test
 `tests/cases/pool-starts-in-step`. `tests/cases/joblib-exit-hangs` keeps its mark, since it still fails on a machine that is too slow for those 25 s.
