@@ -60,6 +60,15 @@ int main(int count, char **words) {
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
         case 'T': mapping[5] = '!'; break;
         case 't': memcpy(text, mapping, 5); break;
+        case 'j': bad = stat("log", &status); break;
+        case 'y': bad = !access("due", F_OK) && system("echo more >>log"); break;
+        case 'f':
+            for (int number = 1; number <= 5000; number++) {
+                char name[32];
+                sprintf(name, "many/%d", number);
+                bad |= stat(name, &status);
+            }
+            break;
         case 'd': closedir(opendir("folder")); break;
         }
     }
