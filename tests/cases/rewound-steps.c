@@ -59,6 +59,7 @@ int main(int count, char **words) {
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
         case 'T': mapping[5] = '!'; break;
+        case 'V': if (!access("due", F_OK)) mapping[5] = '!'; break;
         case 't': memcpy(text, mapping, 5); break;
         case 'j': bad = stat("log", &status); break;
         case 'y': bad = !access("due", F_OK) && system("echo more >>log"); break;
