@@ -195,6 +195,20 @@ fn a_pause_of_home_as_it_declares_a_loss_does_not_turn_sigpwr_into_sigkill() {
     assert_eq!(job.wait().signal(), Some(SIGPWR));
 }
 
+/// The point stands for a pause of home that outlasts the 20 s for which an unused link is kept.
+#[test]
+fn a_pause_of_home_as_it_checks_a_link_does_not_make_that_seem_idle() {
+    let lab = Lab::builder(2).faulty().up();
+    let home = lab.node(0);
+    let (job, pid) = home.start_program("--on n1", "spin");
+    let checking = Hold::arm(home, "checking", 0);
+    checking.wait();
+    sleep(seconds(21));
+    checking.release();
+    home.move_to(pid, "n0");
+    assert!(job.is_running());
+}
+
 /// As in storm 18: with its lease lapsed the body cannot run, so nothing in the loop that slows it had to wait.
 #[test]
 fn a_runner_whose_lease_lapses_while_it_slows_a_body_still_hears_home() {

@@ -188,13 +188,16 @@ impl Listener {
         loop {
             tokio::time::sleep(CHECK_PERIOD).await;
             self.job.cache.sweep();
-            if self.host.is_in_use() {
+            // A pause of home can fall between any two readings of the clock.
+            let is_in_use = self.host.is_in_use();
+            if is_in_use {
                 used = Instant::now();
             }
+            roam_faults::job_point("checking").await;
             let longest_inbox = self.guests().map(|(_, record)| record.inbox.borrow().len()).max().unwrap_or(0);
             if longest_inbox.max(self.host.cache.backlog() + self.fetches.borrow().len()) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");
-            } else if used.elapsed() > IDLE || self.host.holder.is_draining() && !self.host.is_in_use() {
+            } else if !is_in_use && (used.elapsed() > IDLE || self.host.holder.is_draining()) {
                 return anyhow!("the link to {node} was idle");
             }
         }
