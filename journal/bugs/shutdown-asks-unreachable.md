@@ -1,9 +1,20 @@
-# A shutdown spends its time on nodes that home cannot reach
+# A shutdown spent its time on nodes that home could not reach
 
-**Found by** a model checking a record against the promises.
+Found by a model testing routine operations.
 
-**How it showed.** Home was cut off from 21 of 23 hosts, which the other two still heard. At a clean shutdown of n1, five of eight guests of 40 MB stayed there, though n2 was idle, in reach and had room for all. The job had `--on n1`.
+## How it showed
+Home was cut off from 21 of 23 hosts. At a shutdown five of eight guests stayed, though the one other host in reach had room for all.
 
-**Cause.** `ask_for_room` in `crates/daemon/src/grants.rs` asks the nodes that gossip lists as up one at a time, in random order, and waits 8 s for each. `Evacuation::rescue` gives that 10 s. Nothing remembers who did not answer, so each try reaches two nodes drawn afresh, and the host gives up for lack of progress.
+## Cause
+Gossip lists a node as up while anybody hears it. Home's daemon asked such nodes for room one at a time, and waited 8 s for each. An evacuation gives that 10 s.
 
-**State.** Open. `tests/cases/shutdown-asks-unreachable` shows it, and passes with `CONTROL=1`.
+## Fix
+The daemon first makes a call that reserves nothing, and asks the first node that answers. The best node has a head start of 1 s, and then the number of calls doubles every 0.2 s, up to 127.
+
+Two other ways were rejected untried. Asking many for room at once leaves reservations that nobody uses. Remembering who was silent still takes 8 s for each to learn.
+
+## Test
+`tests/cases/shutdown-asks-unreachable`.
+
+## Cost
+A search for any node with room takes one more round trip. A node that needs over 1 s to answer may be passed over for a less good one.

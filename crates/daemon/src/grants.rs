@@ -1,8 +1,10 @@
 //! Claims and reservations as they pass between daemons.
 
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::select_all;
 use rand::seq::SliceRandom;
 use roam_protocol::cpu::Class;
 use roam_protocol::listing::NodeState;
@@ -18,6 +20,15 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const PATIENCE_IF_DOWN: Duration = Duration::from_secs(2);
 /// How many nodes are tried when any will do.
 const TRIES: usize = 8;
+/// The best node has this long to answer before others are called.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// From then on, the number of calls doubles in this time.
+const DOUBLING: Duration = Duration::from_millis(200);
+const MOST_CALLS: usize = 127;
+
+fn out_of_reach(error: &io::Error) -> Refusal {
+    Refusal::Failed(format!("it is down or unreachable ({error})"))
+}
 
 impl Daemon {
     /// Makes a claim for one of this home's jobs, on a host or here, and tells the job the answer.
@@ -68,7 +79,7 @@ impl Daemon {
         let Wish { node, avoid, memory_bytes, yields_to_owner, is_for_link } = wish;
         let wanted = if is_for_link { Wanted::Link } else { Wanted::Reservation { memory_bytes, yields_to_owner } };
         let key = job.key;
-        let hosts = match node {
+        let mut hosts = match node {
             Some(node) if !job.may_use(&node) => return Err(format!("{node} is not among the job's hosts")),
             // For a replay or a later image that no other node will have.
             Some(node) if node == *self.node() => {
@@ -102,8 +113,13 @@ impl Daemon {
             }
         };
         let mut refused = "no other node is up".to_owned();
-        for host in hosts.into_iter().take(TRIES) {
-            match self.ask_host(&host, key, wanted).await {
+        for _ in 0..hosts.len().min(TRIES) {
+            let (host, call) = self.take_next_host(&mut hosts).await;
+            let answer = match call {
+                Ok(()) => self.ask_host(&host, key, wanted).await,
+                Err(error) => Err(out_of_reach(&error)),
+            };
+            match answer {
                 Ok(Granted::Reservation(number)) => return Ok(Reservation { host, number, is_draining: false }),
                 Ok(Granted::Link { is_draining }) => return Ok(Reservation { host, number: 0, is_draining }),
                 Ok(Granted::Grant(_)) => refused = format!("{} answered out of turn", host.node),
@@ -111,6 +127,24 @@ impl Daemon {
             }
         }
         Err(refused)
+    }
+
+    /// Takes out the first of these to answer a call, or to fail at it. Gossip lists as up also those that only others can reach.
+    /// The call asks for no room, which would stay reserved on all but one.
+    async fn take_next_host(&self, hosts: &mut Vec<Peer>) -> (Peer, io::Result<()>) {
+        if hosts.len() == 1 {
+            return (hosts.remove(0), Ok(()));
+        }
+        let calls = hosts.iter().take(MOST_CALLS).enumerate().map(|(rank, host)| {
+            Box::pin(async move {
+                if let Some(wave) = rank.checked_ilog2() {
+                    tokio::time::sleep(HEAD_START + DOUBLING * wave).await;
+                }
+                self.ask_peer(host, &Request::Cpu, PATIENCE).await.map(drop)
+            })
+        });
+        let (call, rank, _) = select_all(calls).await;
+        (hosts.remove(rank), call)
     }
 
     async fn ask_host(&self, host: &Peer, key: JobKey, wanted: Wanted) -> Result<Granted, Refusal> {
@@ -131,7 +165,7 @@ impl Daemon {
                 outcome
             }
             Ok(_) => Err(Refusal::Failed("it answered out of turn".into())),
-            Err(error) => Err(Refusal::Failed(format!("it is down or unreachable ({error})"))),
+            Err(error) => Err(out_of_reach(&error)),
         }
     }
 
