@@ -1,9 +1,18 @@
-# A shutdown loses a guest that waits for a stalled file server
+# A shutdown lost a guest that waited for a stalled file server
 
-**Found by** a model checking a record against the promises.
+Found by a model testing routine operations.
 
-**How it showed.** A guest read a file from a FUSE server at home, which stalled. `roam drain --shutdown` gave up after 20 s of its five minutes: "their homes are out of reach, or no node has the memory". Neither was so. The guest ended by SIGPWR.
+## How it showed
+`roam drain --shutdown` gave up after 20 s of its five minutes, though home was in reach and had room.
 
-**Cause.** `halt_for_move` needs the deputy out of its call, so each try ends as a `Delay`. `Evacuation::watch_moves` sends `Evacuating` only once a move has begun, so the host takes the wait for hopeless.
+## Cause
+A move begins only when the deputy is out of its call, and home asked the host to wait only for moves that had begun.
 
-**State.** Open. `tests/cases/shutdown-beside-hung-server` shows it, and passes with `CONTROL=1`.
+## Fix
+Home also asks while one of the evacuation's orders has been unanswered for half a second.
+
+## Test
+`tests/cases/shutdown-beside-hung-server`.
+
+## Cost
+Such a guest can delay a shutdown for the whole five minutes. If the server stalls for longer, it is still lost.

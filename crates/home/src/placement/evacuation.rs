@@ -91,7 +91,7 @@ impl Evacuation {
             is_moving && record.host().is_some_and(|from| self.hosts.borrow().contains(&from))
         };
         if records.iter().any(is_leaving) {
-            job.hosts.borrow().get(host).inspect(|link| link.outbox.send(ToHost::Evacuating));
+            ask_to_wait(job, host);
         }
     }
 
@@ -100,10 +100,14 @@ impl Evacuation {
         let is_stranded = || job.processes.has(record) && record.host().as_ref() == Some(host) && !is_to_move();
         let note_failure = || is_stranded() && self.dead_ends.borrow_mut().insert(host.clone());
         let moves = async |to| {
-            let (asker, outcome) = oneshot::channel();
+            let (asker, mut outcome) = oneshot::channel();
             let reason = "its host was shutting down".to_owned();
             record.post(Mail::Move(MoveOrder { to: Ok(to), reason, asker: Some(asker) }));
-            let _ = outcome.await;
+            // A move begins only when the process is out of its call, which may be waiting for a server at home.
+            while timeout(GRACE / 2, &mut outcome).await.is_err() {
+                let waiting = self.hosts.borrow().clone();
+                waiting.iter().for_each(|host| ask_to_wait(job, host));
+            }
         };
         let goes_home = async || {
             let _turn = self.way_home.lock().await;
@@ -138,4 +142,8 @@ impl Evacuation {
             goes_home().await;
         }
     }
+}
+
+fn ask_to_wait(job: &Job, host: &NodeId) {
+    job.hosts.borrow().get(host).inspect(|link| link.outbox.send(ToHost::Evacuating));
 }
