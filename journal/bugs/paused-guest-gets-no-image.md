@@ -1,9 +1,18 @@
-# A paused guest gets no new image when its holders go
+# A paused guest got no new image when its holders went
 
-**Found by** a model checking a record against the promises.
+Found by a model testing routine operations.
 
-**How it showed.** Under `--recover` a guest lay on the disk of a closed host. The two holders of its image were rebooted cleanly, one after the other. One crash of its host then ended it: "both copies of its image are lost too". A guest that runs, or is stopped by SIGSTOP, is recovered.
+## How it showed
+Under `--recover` a guest lay on the disk of a closed host. Both holders of its image were rebooted, one after the other. One crash of its host then ended it.
 
-**Cause.** `consider_image` in `crates/home/src/process/later_images.rs` returns for `report.is_paused` even if `lacks_a_copy` holds. A lost copy is replaced only by a new image, and never from the copy that is left.
+## Cause
+No image was taken of a process that waited for a core or for memory, since it gets no further. But a new image is also the only way in which a lost copy is replaced.
 
-**State.** Open. `tests/cases/paused-guest-gets-no-image` shows it, and passes with `CONTROL=1`.
+## Fix
+Such a process gets an image when a copy is lacking. If that fails, it is tried ever less often.
+
+## Test
+`tests/cases/paused-guest-gets-no-image`.
+
+## Cost
+A closed host reads and writes the guest's memory once more for each holder that goes.

@@ -20,7 +20,7 @@ use super::recovering::Start;
 use crate::hosts;
 use crate::job::Job;
 use crate::link::{Host, ImageCopy, StoredPages};
-use crate::record::Mail;
+use crate::record::{Hold, Mail};
 
 const COPIES: usize = 2;
 /// Other hosts that are asked for a copy, before home keeps it.
@@ -121,15 +121,18 @@ impl Process {
         start.schedule.last_checked = Instant::now();
         // A replay skips all waiting, so only computing can be lost.
         let computed = Duration::from_nanos(report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
-        let is_urgent = start.log.has_gap()
-            || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes)
-            || start.stored.as_ref().is_some_and(|stored| stored.lacks_a_copy());
+        let lacks_a_copy = start.stored.as_ref().is_some_and(|stored| stored.lacks_a_copy());
+        let is_urgent =
+            start.log.has_gap() || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes) || lacks_a_copy;
         let needs_relief = start.files.burden.is_some();
         let is_time = computed >= period && waited >= start.schedule.pause();
         let is_early = start.early_image_at().is_some_and(|at| at <= Instant::now());
         let is_due = needs_relief || is_early || is_time || is_urgent && waited >= period / 20;
-        // One that waits for a core or for memory is not getting any further.
-        if !is_due || report.is_paused || self.record.hold.get().is_some() {
+        // One that waits for a core or for memory is not getting any further, so it needs an image only in place of a lost one.
+        let hold = self.record.hold.get();
+        let is_waiting = report.is_paused || hold.is_some();
+        let is_replacement = lacks_a_copy && start.schedule.retry.is_none_or(|retry| waited >= retry);
+        if !is_due || is_waiting && !is_replacement || hold == Some(Hold::ForMove) {
             return Ok(());
         }
         if std::mem::replace(&mut start.schedule.is_relief_tried, needs_relief) && needs_relief {
