@@ -43,6 +43,9 @@ const LEAST_BYTES: u64 = 64 << 10;
 /// Stacks that grow by themselves, and memory that the program has locked, or that a fork or the kernel may wipe.
 const STAYING_FLAGS: [&str; 4] = ["gd", "lo", "wf", "dp"];
 
+/// Runs of pages, by their addresses.
+type Carried = Vec<(u64, Vec<u8>)>;
+
 pub(super) struct PageFile {
     session: Rc<Session>,
     /// What it is counted under, among its user's files.
@@ -182,6 +185,34 @@ impl PageFile {
         }
         let len = self.chunks[step.start].offset;
         Ok(tokio::task::spawn_blocking(move || copy(&file, &memory, parts).and_then(|()| file.set_len(len))).await??)
+    }
+
+    /// Like `save`, for a disk that takes no more: the runner's memory holds all the pages of these chunks.
+    async fn carry(&self, body: &Tracee, step: Range<usize>) -> anyhow::Result<Carried> {
+        let (task, mut pages) = (body.task()?, Ranges::new());
+        let (pagemap, memory) = (task.pagemap()?, task.memory()?);
+        for chunk in &self.chunks[step] {
+            pages.extend(ranges::union(&chunk.pages, &maps::own_pages(&pagemap, chunk.span.clone(), false)?));
+        }
+        let room_bytes = self.session.most_call_bytes.get().max(2 * STEP_BYTES);
+        ensure!(ranges::bytes(&pages) <= room_bytes, "its host lacks the memory");
+        let read = move |run: Range<u64>| {
+            let mut bytes = vec![0; (run.end - run.start) as usize];
+            memory.read_exact_at(&mut bytes, run.start).map(|()| (run.start, bytes))
+        };
+        Ok(tokio::task::spawn_blocking(move || pages.into_iter().map(read).collect::<io::Result<_>>()).await??)
+    }
+
+    /// Like `load`, after `carry`.
+    async fn put_down(&self, body: &Tracee, step: Range<usize>, carried: Carried) -> anyhow::Result<()> {
+        let (memory, file, len) = (body.task()?.memory()?, self.file.clone(), self.chunks[step.start].offset);
+        let write = move || {
+            carried.into_iter().try_for_each(|(address, bytes)| memory.write_all_at(&bytes, address))?;
+            // That only frees room, and a failing disk may refuse it too.
+            file.inspect(|file| _ = file.set_len(len));
+            io::Result::Ok(())
+        };
+        Ok(tokio::task::spawn_blocking(write).await??)
     }
 }
 
@@ -329,8 +360,10 @@ impl Body {
         let page_file = self.page_file.as_mut().context("no page file")?;
         let step = page_file.on_disk - step_len(page_file.chunks[..page_file.on_disk].iter().rev())..page_file.on_disk;
         // Replies and signal frames have been written to private copies of some pages.
+        let mut carried = None;
         if let Err(refusal) = page_file.save(&body, step.clone()).await {
-            return Ok(Err(refusal));
+            let Ok(pages) = page_file.carry(&body, step.clone()).await else { return Ok(Err(refusal)) };
+            carried = Some(pages);
         }
         let (chunks, watchdog) = (page_file.chunks[step.clone()].iter().rev(), &session.runner.watchdog);
         // The setting may have changed since the memory went.
@@ -355,7 +388,11 @@ impl Body {
         if step.is_empty() {
             return Ok(Err(anyhow::anyhow!("its host refuses to commit its memory")));
         }
-        page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;
+        let filled = match carried {
+            Some(carried) => page_file.put_down(&body, step.clone(), carried).await,
+            None => page_file.load(&body, step.clone()).await,
+        };
+        filled.context("reading its memory from the disk")?;
         (page_file.on_disk, page_file.inherited) = (step.start, page_file.inherited.min(step.start));
         session.files.shrink_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));
         Ok(Ok(()))
