@@ -1,9 +1,20 @@
-# A replay gives up while the holders of its image have no daemons
+# A replay gave up while the holders of its image had no daemons
 
-**Found by** a model checking a record against the promises.
+Found by a model testing routine operations.
 
-**How it showed.** Under `--recover` the daemons of n2 and n3 were restarted with a mistake in the settings, and n1 crashed. After 54 s its guest ended: "on n0: restoring its image: fetching from n2: host unreachable". Both runners still had the image and their links.
+## How it showed
+Under `--recover` the daemons of both holders were stopped, and the process's host crashed. It ended 54 s later, though both runners still had the image.
 
-**Cause.** `Holder::is_in_reach` goes by the job's link, which outlives the daemon. A fetch needs a new connection, which only the daemon hands to the runner. So `await_image` does not wait, and `try_elsewhere` counts each failed fetch against the node of the replay, until home's seventh is final.
+## Cause
+A holder counted as in reach while the job's link to it lived, and that outlives the daemon. A fetch needs a new connection, which only the daemon accepts.
+Each failed fetch counted against the node of the replay, and home's seventh was final.
 
-**State.** Open. `tests/cases/holders-without-daemon` shows it, and passes with `CONTROL=1`.
+## Fix
+A runner that cannot get through to a holder says so. Home does not count that as the node's trouble, and tries again for the 70 minutes that it waits for a silent holder. The user is told after 20 s.
+Fetching over the job's link would need no wait, but a new kind of transfer. That was not tried.
+
+## Test
+`tests/cases/holders-without-daemon`.
+
+## Cost
+The replay waits until a holder has a daemon again, and up to 8 s more. By then home is the first node that it asks.

@@ -22,6 +22,8 @@ use crate::{Epoch, NodeId, Peer, Pid};
 pub const FILE_PIECE_BYTES: u64 = 256 << 10;
 /// Part of the reason for a failed step, if what home sent as a file did not have the file's hash.
 pub const FILE_HAS_CHANGED: &str = "it has changed at home since it was named";
+/// In the reason why a replay failed, if its host could not get through to a holder of the image.
+pub const HOLDER_IS_OUT_OF_REACH: &str = "a holder is out of reach";
 /// A call that carries more than this, either way, waits for room in its job's budget at home.
 pub const LARGE_CALL_BYTES: u64 = 2 << 20;
 /// Home cuts a host's reasons at this, since they go into events and listings, and a message to the daemon has a limit.

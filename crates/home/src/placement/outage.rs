@@ -9,7 +9,7 @@ use roam_protocol::lease::{ABANDON_AFTER_NS, IMAGES_KEPT_NS};
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::Wish;
 use roam_protocol::rejoin::RELINKING;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::job::Job;
 use crate::link::{StoredPages, Verdict};
@@ -66,13 +66,35 @@ impl Strikes {
 pub async fn await_image(job: &Job, pid: Pid, stored: &StoredPages) -> anyhow::Result<()> {
     let wait = |longest| timeout(longest, wait_while(|| stored.is_out_of_reach()));
     if wait(UNTOLD).await.is_err() {
-        let holders = Vec::from_iter(stored.nodes().iter().map(ToString::to_string)).join(" or ");
-        let reason = format!("its replay waits for {holders}, where its image is");
-        job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
-        let words = format!("waits for {holders}, to recover process {pid} from its image there. See `roam events`.");
-        job.reports.terminal.warn(&job.processes, &words);
+        tell_of_wait(job, pid, stored);
     }
     wait(LONGEST).await.ok().context("no holder of its image has come back")
+}
+
+/// The wait for holders that keep their links but take no new connection, as when they have no daemons.
+#[derive(Default)]
+pub struct FailedFetches {
+    since: Option<Instant>,
+    is_told: bool,
+}
+
+impl FailedFetches {
+    /// Returns whether the holders are still waited for.
+    pub fn add(&mut self, job: &Job, pid: Pid, stored: &StoredPages) -> bool {
+        let waited = self.since.get_or_insert_with(Instant::now).elapsed();
+        if waited >= UNTOLD && !std::mem::replace(&mut self.is_told, true) {
+            tell_of_wait(job, pid, stored);
+        }
+        waited < LONGEST
+    }
+}
+
+fn tell_of_wait(job: &Job, pid: Pid, stored: &StoredPages) {
+    let holders = Vec::from_iter(stored.nodes().iter().map(ToString::to_string)).join(" or ");
+    let reason = format!("its replay waits for {holders}, where its image is");
+    job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
+    let words = format!("waits for {holders}, to recover process {pid} from its image there. See `roam events`.");
+    job.reports.terminal.warn(&job.processes, &words);
 }
 
 async fn wait_while(condition: impl Fn() -> bool) {

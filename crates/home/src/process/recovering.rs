@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use roam_faults::{Bug, point};
 use roam_net::pages::Memory;
 use roam_protocol::image::{Image, Limits};
-use roam_protocol::link::{FILE_HAS_CHANGED, News, Order, Plan, Step};
+use roam_protocol::link::{FILE_HAS_CHANGED, HOLDER_IS_OUT_OF_REACH, News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
 use roam_protocol::replay::{Manner, ReplayPlan};
 use roam_protocol::{Epoch, NodeId, Pid};
@@ -26,7 +26,7 @@ use crate::files::sources::Source;
 use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost, StoredPages};
 use crate::memory::Snapshot;
-use crate::placement::outage::{self, Strikes};
+use crate::placement::outage::{self, FailedFetches, Strikes};
 use crate::placement::replay::{Search, await_lack_of_room};
 use crate::record::{Mail, Record};
 use crate::recovery::descriptors::SharedChannels;
@@ -84,6 +84,7 @@ struct Attempt {
     /// Looks for a host: for the next replay, or for one that is at home.
     seeking: JoinSet<()>,
     watchdog: Watchdog,
+    failed_fetches: FailedFetches,
 }
 
 /// One replay is tried first, since only that gives back the time that was lost to work which is ended by a clock.
@@ -259,6 +260,7 @@ impl Process {
             has_begun,
             seeking,
             watchdog: Watchdog::new(),
+            failed_fetches: FailedFetches::default(),
         });
         self.look_for_host();
     }
@@ -291,7 +293,9 @@ impl Process {
     fn try_elsewhere(&mut self, trouble: String) {
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
         let host = self.job.node_of(&self.record);
-        let (is_home, was_last_try) = (host == *self.job.home(), attempt.search.add_trouble(&host));
+        let missed = start.stored.as_ref().filter(|_| trouble.contains(HOLDER_IS_OUT_OF_REACH));
+        let awaits_holder = missed.is_some_and(|stored| attempt.failed_fetches.add(&self.job, self.pid, stored));
+        let (is_home, was_last_try) = (host == *self.job.home(), !awaits_holder && attempt.search.add_trouble(&host));
         // No waiting brings back a file's old bytes, though a host may have a copy. No watch sees stores through a mapping.
         let is_file_lost = match trouble.contains(FILE_HAS_CHANGED) {
             true => is_home || attempt.search.has_tried_enough_hosts(),

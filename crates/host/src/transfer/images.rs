@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::io::{self, ErrorKind};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use roam_net::pages::Memory;
 use roam_net::{random_bytes, sealed_pages};
 use roam_os::disk::DiskFile;
 use roam_protocol::image::{Audience, FileId};
+use roam_protocol::link::HOLDER_IS_OUT_OF_REACH;
 use roam_protocol::replay::{ImageKey, SealedPages};
 use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::spawn_blocking;
@@ -89,10 +91,15 @@ impl Images {
     /// Fills the memory of a new body, from this host's own copy or from the first holder that has a good one.
     pub async fn restore(&self, pages: &SealedPages, room: Memory) -> anyhow::Result<Memory> {
         let mut found = self.runner.registry.get(pages.file).map(|blob| (blob, None)).context("nobody has a copy");
+        let mut has_missed_one = false;
         for holder in &pages.holders {
             if found.is_err() {
                 found = self.fetch(pages.file, holder.clone()).await.map(|kept| (kept.blob.clone(), Some(kept)));
+                has_missed_one |= found.as_ref().is_err_and(is_network_trouble);
             }
+        }
+        if has_missed_one {
+            found = found.context(HOLDER_IS_OUT_OF_REACH);
         }
         let ((blob, _kept), key) = (found?, pages.key);
         Ok(spawn_blocking(move || sealed_pages::read(blob.file(), blob.id.len, &key, &room).map(|()| room)).await??)
@@ -118,6 +125,12 @@ impl Images {
         *self.kept.borrow_mut().get_mut(&image).context("it is no longer wanted")? = Some(kept);
         Ok(id)
     }
+}
+
+fn is_network_trouble(error: &anyhow::Error) -> bool {
+    use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(TimedOut | ConnectionRefused | HostUnreachable | NetworkUnreachable))
 }
 
 impl Drop for Share {
