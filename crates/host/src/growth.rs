@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::runner::Rush;
 use crate::session::{Arrival, LONG_PAUSE, Session, Slot, Waking};
 use crate::swaps::Swaps;
+use crate::unattended;
 
 /// One core that fills huge pages, and many.
 const FASTEST_BYTES_PER_SECOND: (f64, f64) = (8e9, 20e9);
@@ -81,7 +82,9 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
     let mut terms = session.runner.terms.subscribe();
     loop {
         session.limit_cache(terms.borrow().cache_bytes);
-        let pause = guard.look(*terms.borrow_and_update());
+        // A look may change them, so they must not stay borrowed.
+        let present_terms = *terms.borrow_and_update();
+        let pause = guard.look(present_terms);
         tokio::select! {
             () = guard.wait(pause) => {}
             () = session.runner.tracer.brake.engaged() => guard.stirred = Instant::now(),
@@ -245,6 +248,7 @@ impl Guard<'_> {
     fn ask(&mut self, least_bytes: u64) {
         if self.asked.is_none_or(|at| at.elapsed() >= PAUSES.1) {
             self.session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes });
+            unattended::grow(&self.session.runner, self.used_bytes, least_bytes);
             self.asked = Some(Instant::now());
         }
     }

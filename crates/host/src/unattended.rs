@@ -1,4 +1,4 @@
-//! Watching the owner's memory while there is no daemon to do it.
+//! Watching the owner's memory, and granting the guests more, while there is no daemon to do it.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,6 +12,28 @@ const GRACE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(50);
 /// Keeps guests from going to and fro while the free memory is close to the reserve.
 const LEAST_STAY: Duration = Duration::from_secs(10);
+/// The least and the most that a job grants itself at a time. Runners do not know of each other's grants, so these are small.
+const STEP_BYTES: (u64, u64) = (16 << 20, 64 << 20);
+
+/// Raises the limit of a job that has outgrown it, or needs `least_bytes` more, if there is no daemon and plenty of room.
+/// Otherwise its home would take the node for full.
+pub fn grow(runner: &Runner, used_bytes: u64, least_bytes: u64) {
+    let terms = *runner.terms.borrow();
+    if !runner.daemon.is_away() || terms.limit_bytes == 0 || terms.must_page_out {
+        return;
+    }
+    let whole = runner.cgroup.root();
+    let beside_reserve =
+        whole.memory_available(whole.memory_limit().ok().flatten()).saturating_sub(terms.reserve_bytes);
+    // The kernel kills at the limits that the last daemon has set, so a tenth of each stays ungranted.
+    let rooms = [&runner.cgroup, &runner.users_cgroup, &runner.guests_cgroup]
+        .map(|cgroup| cgroup.memory_available(cgroup.memory_limit().ok().flatten().map(|bytes| bytes / 10 * 9)));
+    let share_bytes = rooms.into_iter().fold(beside_reserve, u64::min) / 2;
+    if share_bytes >= least_bytes.max(STEP_BYTES.0) {
+        let limit_bytes = used_bytes + share_bytes.min(STEP_BYTES.1).max(least_bytes);
+        runner.terms.send_modify(|terms| terms.limit_bytes = terms.limit_bytes.max(limit_bytes));
+    }
+}
 
 /// Guests go to the disk when the owner's reserve is broken into, and come back when there is room for them beside it.
 pub async fn watch_owners_memory(runner: Rc<Runner>) {

@@ -25,7 +25,9 @@ pub struct Runner {
     pub terms: watch::Sender<Terms>,
     /// That of its bodies.
     pub cgroup: Cgroup,
-    users_cgroup: Cgroup,
+    pub users_cgroup: Cgroup,
+    /// That of all the node's guests.
+    pub guests_cgroup: Cgroup,
     pub tracer: Tracer,
     pub identity: Identity,
     pub transport: PageTransport,
@@ -48,6 +50,7 @@ impl Runner {
             terms,
             cgroup: own.child(&spec.cgroup),
             users_cgroup: own.child(users),
+            guests_cgroup: own.child(guests),
             transport: PageTransport::new(identity.clone(), spec.key),
             ports: Arc::default(),
             registry: BlobRegistry::default(),
