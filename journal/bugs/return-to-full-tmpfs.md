@@ -14,7 +14,7 @@ By reading: a return writes the changed pages into the deputy's mapping, which f
 That of [sparse-map-fills-tmpfs](sparse-map-fills-tmpfs.md): the process does not leave with such a mapping.
 
 ## Test
-`tests/cases/return-to-full-tmpfs`. It now maps the file after its move, which would otherwise be refused.
+`tests/cases/return-to-full-tmpfs`. It maps the file after its move, and in another run before it, where a refusal for that reason is right.
 
 ## Cost
 The same.
