@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -11,7 +12,10 @@ static volatile char written;
 int main(int count, char **words) {
     int ends[2], worker = 0, status;
     char path[64];
-    if (pipe(ends)) return 2;
+    struct rlimit limit;
+    getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    if (setrlimit(RLIMIT_NOFILE, &limit) || pipe(ends)) return 2;
     for (int started = 0; started < 100; started++)
         if ((worker = fork()) == 0) close(ends[1]), _exit(read(ends[0], path, 1) || !written);
     for (int left = atoi(words[1]); left > 0; left--)

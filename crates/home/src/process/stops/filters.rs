@@ -14,7 +14,7 @@ use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_stub::layout::ZONE;
 
-use super::reaching::REACHED;
+use super::reaching::{REACHED, reached_by_descriptors};
 use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::Thread;
@@ -24,6 +24,8 @@ use crate::trace::{details, signalfd};
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
 /// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bugs/wide-pool-exit.md).
 const LOOKS: (usize, usize) = (1 << 16, 32);
+/// A process gets this many shares, once, if that covers all its descriptors. Otherwise its writes to the rest stop for good.
+const SHARES_TO_SPARE_WRITES: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 pub struct AddedFilters {
@@ -38,7 +40,7 @@ pub struct AddedFilters {
     pub has_signalfd: bool,
     /// It may have a file under /proc open that shows counters, and is not followed for it.
     pub keeps_view: bool,
-    /// It has had more descriptors than its share of the looks, so their uses are shown instead.
+    /// When its job spread, it had too many descriptors to search for another's memory, so their uses are shown instead.
     pub has_unsearched: bool,
     /// The start and the end of the descriptors whose reads it shows for those reasons.
     shown_reads: Option<[u64; 2]>,
@@ -234,7 +236,10 @@ impl Process {
             wear(thread, &filter::opens(ZONE)).await?;
             self.filters.shows_opens = true;
             self.filters.note_kept_view();
-            for reached in self.reached_by_descriptors(Pid(thread.tid())) {
+            let (share, table) = (self.share_of_looks(), table_size(thread)? as usize);
+            let looks = if table <= share * SHARES_TO_SPARE_WRITES { table } else { share };
+            self.filters.has_unsearched = looks < table && thread.task()?.descriptors()?.nth(looks).is_some();
+            for reached in reached_by_descriptors(Pid(thread.tid()), looks) {
                 self.force_home(reached, REACHED).await;
             }
         }
@@ -266,13 +271,12 @@ impl Process {
         let (looks, filters, mut numbers) = (self.share_of_looks(), &mut self.filters, thread.task()?.descriptors()?);
         let seen = Vec::from_iter(numbers.by_ref().take(looks));
         let unseen = match numbers.next() {
-            Some(first) => vec![first, Fields::of(thread.tid(), "status")?.number("FDSize", 10) as i32],
+            Some(first) => vec![first, table_size(thread)?],
             None => Vec::new(),
         };
         let signalfds: Vec<_> =
             seen.iter().filter(|it| filters.has_signalfd && signalfd::is_behind(thread, **it)).collect();
         let views: Vec<_> = seen.iter().filter(|it| filters.keeps_view && shows_counters(thread, **it)).collect();
-        filters.has_unsearched |= !unseen.is_empty();
         if unseen.is_empty() {
             (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
         }
@@ -296,6 +300,11 @@ impl Process {
         (filters.shown_reads, filters.shows_reads) = (hull, true);
         Ok(())
     }
+}
+
+/// No descriptor of the thread's has so high a number.
+fn table_size(thread: &Tracee) -> io::Result<i32> {
+    Ok(Fields::of(thread.tid(), "status")?.number("FDSize", 10) as i32)
 }
 
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;

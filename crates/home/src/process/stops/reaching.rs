@@ -33,6 +33,13 @@ fn uses_descriptor(nr: u64) -> bool {
     may_duplicate || views::is_read(nr) || roam_abi::filter::is_write(nr)
 }
 
+/// The processes that `holder` reaches by its first descriptors. It may have opened those before a filter showed its opens.
+pub fn reached_by_descriptors(holder: Pid, looks: usize) -> Vec<Pid> {
+    let numbers = Task::of(holder.0).and_then(|task| task.descriptors()).into_iter().flatten();
+    let files = numbers.take(looks).filter_map(|number| ProcFile::behind(holder, number));
+    files.filter(|file| file.view.is_none()).map(|file| file.pid).collect()
+}
+
 impl Process {
     /// For a native thread that is entering a call, which may reach into another process's memory.
     pub async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
@@ -125,18 +132,12 @@ impl Process {
         }
     }
 
-    /// The processes that `holder` reaches by descriptors. It may have opened those before a filter showed its opens.
-    pub fn reached_by_descriptors(&self, holder: Pid) -> Vec<Pid> {
-        let numbers = Task::of(holder.0).and_then(|task| task.descriptors()).into_iter().flatten();
-        let files = numbers.take(self.share_of_looks()).filter_map(|number| ProcFile::behind(holder, number));
-        files.filter(|file| file.view.is_none()).map(|file| file.pid).collect()
-    }
-
     /// For a process that is about to leave. Before the job has spread, no filter has shown who has opened whose memory.
     pub fn check_unreached(&self) -> anyhow::Result<()> {
         let holders = if self.job.has_spread.get() { Vec::new() } else { self.job.processes.all() };
         for holder in holders {
-            let reached = self.reached_by_descriptors(holder.pid).into_iter().filter(|pid| *pid != holder.pid);
+            let reached =
+                reached_by_descriptors(holder.pid, self.share_of_looks()).into_iter().filter(|pid| *pid != holder.pid);
             for record in reached.filter_map(|pid| self.job.record(pid)) {
                 record.facts.borrow_mut().needed_at_home = Some(REACHED.to_owned());
             }
