@@ -1,13 +1,14 @@
-# A rewound process ends when a file that it has only tested for grows
+# A rewound process ended because a log that it tested for had grown
 
-Found by a model trying to break the fix of [rewound-other-status](rewound-other-status.md).
+Found by a model testing the fix of [rewound-other-status](rewound-other-status.md), which caused it.
 
-## How it showed
-A process with two threads asked by `stat` whether a log exists, as `os.path.exists` does, and was rewound. A line was added to the log, and at its next `stat` the process ended by SIGPWR: "/home/log, which it had read, has changed since".
-It makes no difference whether the line comes before the host's loss or after it, or from the process's own child. It goes on if the log stays as it is, and in every form before 33e85b75.
+**How it showed.** A process that only asked whether a file exists ended by SIGPWR after an append, even its own child's.
 
-## Cause
-`follow_length` owes a process every length that `stat` has given it, and `Lengths::settle` takes growth for a change. Only the process's own calls are excused.
+**Cause.** Each length stayed owed until the process had asked as often again, however much later.
 
-## Test
-`tests/cases/rewound-beside-growing-log`. Open.
+**Fix.** Lengths are compared once, at the rewinding, and only those that are out of date then stay owed. Of a file that the first run saw grow, the latest counts.
+
+**Test.** `tests/cases/rewound-beside-growing-log`.
+
+**What is left.** A file that grew before the rewinding still ends the process: `tests/cases/rewound-after-log-grew` is expected to fail. Its calls are those of `rewound-other-status`, and nothing shows whether a program uses the length.
+Giving the old length again would satisfy both, and was rejected: a second run that polls less often could see a writer's flag and then a length from before it, as no native run does.

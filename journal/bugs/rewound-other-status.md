@@ -19,6 +19,7 @@ Each length that `stat` has given for a path is owed (`recovery/lengths.rs`). Fo
 ## Cost
 Under `--recover`, a threaded guest's `stat` of a plain file goes home: 264 µs against 41, in one run on a busy machine. A process that watches a file grow by `stat` is no longer rewound.
 One that may have stored to a mapped file ends by SIGPWR at another's `write` to it, however much later.
+Both were narrowed afterwards: see [rewound-beside-growing-log](rewound-beside-growing-log.md) and [rewound-stored-file-grows](rewound-stored-file-grows.md).
 
 ## What is left
 Whether a file exists, and its times, are not owed: programs wait for flag files that way, as most of the rewinding cases do, and all would be lost. Nor is `fstat` of an older descriptor, which hosts answer from their cache.

@@ -1,12 +1,11 @@
-# A rewound process ends when a file that it has stored to grows
+# A rewound process ended at an append to a file that it had stored to
 
-Found by a model trying to break the fix of [rewound-other-status](rewound-other-status.md).
+Found by a model testing the fix of [rewound-other-status](rewound-other-status.md), which caused it.
 
-## How it showed
-A process was rewound, read its shared mapping again and stored to it. Another appended a line to the file, and it ended by SIGPWR. It goes on without the line, and with it before 33e85b75.
+**Cause.** The append made the keeper compare the file with a hash from before the process's own stores.
 
-## Cause
-After a `write`, `is_intact` compares the file with a hash from before the process's own stores.
+**Fix.** A file that grows after the process may have stored to it is no longer owed. Hashing again after each store was rejected, since those at home are not seen.
 
-## Test
-`tests/cases/rewound-stored-file-grows`. Open.
+**Cost.** A rewrite that leaves such a file longer passes for an append, and later writes to it go unnoticed.
+
+**Test.** `tests/cases/rewound-stored-file-grows`.

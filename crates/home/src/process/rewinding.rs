@@ -120,7 +120,8 @@ impl Process {
         let is_seen = self.job.watches_reads.get() && !(paths.is_empty() && reads.is_empty());
         (!is_seen && paths.add_all(&earlier.paths) && links.add_all(&earlier.links)).then_some(())?;
         let mut lengths = log.effects().lengths();
-        lengths.add_all(&earlier.lengths).then_some(())?;
+        lengths.add_all(&earlier.lengths);
+        lengths.keep_outdated(&task).await;
         reads.extend(earlier.reads.iter().filter(|read| origin.descriptors.kind(read.descriptor).is_some()));
         let (copies, may_read) = (&self.role.deputy()?.copies, !self.job.watches_reads.get());
         let mapped = OwedMappings::confirm(&task, &self.job.files, origin.mapped.clone(), copies, may_read).await?;

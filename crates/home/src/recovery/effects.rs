@@ -250,9 +250,11 @@ impl Effects {
     }
 
     pub fn note_length(&mut self, path: &Path, len: u64) {
-        self.judge("a look at a file whose length has changed", |footprint| {
-            footprint.latest_effect.is_none() && !footprint.lengths.add(path, len, 1)
-        });
+        for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
+            if footprint.latest_effect.is_none() {
+                footprint.lengths.add(path, len, 1);
+            }
+        }
     }
 
     /// Its host has answered reads, and does not say through which descriptors.

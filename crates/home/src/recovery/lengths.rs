@@ -1,4 +1,5 @@
-//! The lengths of files that `stat` has given a process since its image. Like its `inputs`, they are owed to it once it is rewound.
+//! The lengths of files that `stat` has given a process since its image. If one is out of date when the process is rewound, that
+//! ends at the question. A later change is one that it could have met by running slowly.
 //!
 //! Programs wait for files to appear, to go, to be touched or to get their first bytes. So none of that counts as a change.
 
@@ -7,14 +8,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use roam_abi::table::exact::PlainFile;
+use roam_os::task::Task;
 use roam_os::tracee::Tracee;
+use rustix::fs::{OFlags, fstat};
 
-use super::inputs::MOST_PATHS;
+use super::inputs::{MOST_PATHS, find};
+use super::own_changes::in_root;
 use crate::files::mapped::Identity;
+
+/// Further ones are not owed. A rewinding looks at each.
+const MOST_LENGTHS: usize = 1 << 16;
 
 #[derive(Clone, Default)]
 pub struct Lengths {
-    /// Each with how often it was given.
+    /// The latest for each path, with how often the process has asked.
     given: HashMap<PathBuf, (u64, u64)>,
     /// The files that the process has changed or renamed itself.
     waived: HashSet<Identity>,
@@ -29,19 +36,30 @@ impl Lengths {
         self.given.keys()
     }
 
-    /// Returns false if it had another length before, or there is no room to remember it.
-    pub fn add(&mut self, path: &Path, len: u64, times: u64) -> bool {
-        if self.given.len() >= MOST_PATHS {
-            return false;
+    pub fn add(&mut self, path: &Path, len: u64, times: u64) {
+        if let Some((known, count)) = self.given.get_mut(path) {
+            (*known, *count) = (len, *count + times);
+        } else if self.given.len() < MOST_LENGTHS {
+            self.given.insert(path.to_owned(), (len, times));
         }
-        let (known, count) = self.given.entry(path.to_owned()).or_insert((len, 0));
-        *count += times;
-        *known == len
     }
 
-    pub fn add_all(&mut self, others: &Self) -> bool {
+    pub fn add_all(&mut self, others: &Self) {
         self.waived.extend(&others.waived);
-        others.given.iter().all(|(path, (len, times))| self.add(path, *len, *times))
+        others.given.iter().for_each(|(path, (len, times))| self.add(path, *len, *times));
+    }
+
+    /// For a process that is being rewound. All stay if their server does not answer.
+    pub async fn keep_outdated(&mut self, process: &Task) {
+        let mut given = self.given.clone();
+        let looking = in_root(process, move |root| {
+            let len_at = |path: &Path| Some(fstat(find(root, path, OFlags::empty()).ok()?).ok()?.st_size as u64);
+            given.retain(|path, (len, _)| len_at(path) != Some(*len));
+            given
+        });
+        if let Some(outdated) = looking.await {
+            self.given = outdated;
+        }
     }
 
     /// Takes in an answer of the second run. Returns false if the first had got another.

@@ -130,6 +130,11 @@ impl MappedInput {
         if self.stamp == Some(now.stamp()) || self.has_stores && !self.writes.as_ref()?.is_tripped() {
             return Some(true);
         }
+        // The event may be that of an append, and its own stores would spoil the comparison.
+        let known_len = self.stamp.map(|stamp| stamp.len).or(self.bytes.map(|id| id.len));
+        if self.has_stores && known_len.is_some_and(|len| now.len > len) {
+            return None;
+        }
         let (Some(id), Ok(file)) = (self.bytes, Mapped::of_input(&files.servers, &File::from(place))) else {
             return Some(false);
         };

@@ -69,7 +69,10 @@ fn identity(root: &File, path: &Path, flags: OFlags) -> Option<Identity> {
     Identity::of(find(root, path, flags).ok()?).ok()
 }
 
-async fn in_root<T: Send + 'static>(process: &Task, look: impl FnOnce(&File) -> T + Send + 'static) -> Option<T> {
+pub(super) async fn in_root<T: Send + 'static>(
+    process: &Task,
+    look: impl FnOnce(&File) -> T + Send + 'static,
+) -> Option<T> {
     let root = process.follow("root").ok()?;
     timeout(SERVER_PATIENCE, spawn_blocking(move || look(&root))).await.ok()?.ok()
 }
