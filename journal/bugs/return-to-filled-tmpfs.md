@@ -10,3 +10,7 @@ The same program on a tmpfs of 1,200 MB ends by SIGPWR: it "had to come home [..
 
 ## Test
 `tests/cases/return-to-filled-tmpfs`. Open.
+
+## A failed attempt
+Sparse files of over 64 KB were refused on every tmpfs, and the holes of smaller ones filled. This case then passed 3 runs of 3, but the reader in `still-stored-from-outside`, with 1 MB in `/dev/shm`, stayed at home.
+Filling larger files was rejected, since a mapping that is only read would take room that it natively does not. Not tried: telling home of the `mprotect`, or returning such pages as anonymous memory.
