@@ -22,4 +22,4 @@ Their handlers wait meanwhile, but they can be moved or killed. `FromRunner` and
 The case once failed on a busy machine, with lifts for 65, 36, 26 and 26% of its four spells. By reading, that was the parking of its 80 threads, which queue for one lock. Each had to be overdue for 200 ms by itself, and then got a short lift,
 so the ration for slow steps was spread over half a minute. Parking is now one step. The failure did not recur in five runs before that change, nor in six after it, so this cause is not proved.
 
-That ration is separate from the one for a blocked runner, so the first lifts may last 16 s in all. Up to 11.6 s were seen.
+That ration was separate from the one for a blocked runner, until [the two were joined](two-rations-of-lifts.md).

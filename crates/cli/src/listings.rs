@@ -70,7 +70,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
         Reply::Seized { .. }
         | Reply::Confine(_)
-        | Reply::InJob(_)
+        | Reply::InJob { .. }
         | Reply::Done
         | Reply::Overview(_)
         | Reply::Timeline(_) => Ok(()),
@@ -99,7 +99,7 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         }
         Reply::Seized { .. }
         | Reply::Confine(_)
-        | Reply::InJob(_)
+        | Reply::InJob { .. }
         | Reply::Done
         | Reply::Overview(_)
         | Reply::Timeline(_) => Ok(()),

@@ -144,7 +144,10 @@ enum Command {
     Lab(roam_lab::Command),
     /// Started by the daemon for each job whose home this is
     #[command(hide = true)]
-    Keeper,
+    Keeper {
+        /// For commands inside the job: see `roam_daemon::waived_by`.
+        waived: Vec<String>,
+    },
     /// Started by the daemon for each job that it hosts
     #[command(hide = true)]
     Runner,
@@ -214,7 +217,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::ConfirmReload => roam_daemon::confirm_reload()?,
         Command::Daemon(settings) => return service::daemon(*settings),
         Command::Lab(command) => return roam_lab::run(command),
-        Command::Keeper => roam_home::keeper(service::detach(roam_daemon::KEEPER_NAME)?)?,
+        Command::Keeper { .. } => roam_home::keeper(service::detach(roam_daemon::KEEPER_NAME)?)?,
         Command::Runner => roam_host::runner(service::detach(roam_daemon::RUNNER_NAME)?)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -27,8 +27,6 @@ const CONFINE: Protection =
     Protection { setting: "confine", variable: "ROAM_CONFINE", at_start: "ROAM_JOB_CONFINE", waiver: "--no-confine" };
 const HOSTS: Protection =
     Protection { setting: "hosts", variable: "ROAM_HOSTS", at_start: "ROAM_JOB_HOSTS", waiver: "--hosts all" };
-/// Lists the site's settings that the job has turned off. A command inside it may have no daemon to ask.
-const WAIVED: &str = "ROAM_JOB_WAIVED";
 /// The libraries that the command is to preload, and where that list is kept while this program does without them.
 const PRELOAD: (&str, &str) = ("LD_PRELOAD", "ROAM_JOB_PRELOAD");
 
@@ -109,10 +107,11 @@ impl Run {
 
     fn enter_job(&self, program: &mut Command) -> Result<()> {
         // The daemon would say the same, but a job must go on while there is none.
-        if roam_daemon::keeper_of(std::process::id() as i32).is_some() {
+        if let Some(keeper) = roam_daemon::keeper_of(std::process::id() as i32) {
+            let waived = roam_daemon::waived_by(keeper).context("looking at the job's keeper")?;
             let mut asked = RunOptions { on: self.on.clone().map(NodeId), ..RunOptions::default() };
-            return self.stay_in_job(|| match ask_to_run("", &mut asked)? {
-                Reply::InJob(options) => Ok(options),
+            return self.stay_in_job(&waived, || match ask_to_run("", &mut asked)? {
+                Reply::InJob { options, .. } => Ok(options),
                 _ => Ok(None),
             });
         }
@@ -156,19 +155,16 @@ impl Run {
             reply = ask_to_run(&command, &mut options)?;
         }
         match reply {
-            Reply::Seized { read_only, shows_baseline, waived } => {
+            Reply::Seized { read_only, shows_baseline } => {
                 let confine = self.confinement_to(options.folders(), read_only)?;
                 for Protection { variable, at_start, .. } in self.wanted_defaults() {
                     program.envs(env::var_os(variable).map(|value| (at_start, value)));
-                }
-                if !waived.is_empty() || env::var_os(WAIVED).is_some() {
-                    program.env(WAIVED, waived.join(","));
                 }
                 let what = if confine.writable.is_empty() { "entering the job" } else { "confining the job" };
                 roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties).context(what)
             }
             // Under `hidepid` only the daemon can tell.
-            Reply::InJob(options) => self.stay_in_job(|| Ok(options)),
+            Reply::InJob { options, waived } => self.stay_in_job(&waived, || Ok(options)),
             _ => bail!("the daemon did not start a job"),
         }
     }
@@ -206,7 +202,11 @@ impl Run {
     }
 
     /// A command inside a job has that job's options, so it must not ask for others.
-    fn stay_in_job(&self, ask_daemon: impl FnOnce() -> Result<Option<Box<RunOptions>>>) -> Result<()> {
+    fn stay_in_job(
+        &self,
+        waived: &[String],
+        ask_daemon: impl FnOnce() -> Result<Option<Box<RunOptions>>>,
+    ) -> Result<()> {
         ensure!(
             self.confine.is_empty() && self.read_only.is_empty() && self.hosts.iter().all(|name| name == "all"),
             "inside a job, --confine and --hosts cannot be changed"
@@ -218,10 +218,9 @@ impl Run {
                 "inside a job, ${variable} cannot be changed; set it for the outer `roam run`, or unset it here"
             );
         }
-        let waived = env::var(WAIVED).unwrap_or_default();
         for Protection { setting, variable, waiver, .. } in self.wanted_defaults() {
             ensure!(
-                value_of(variable).is_some() || !waived.split(',').any(|it| it == setting),
+                value_of(variable).is_some() || !waived.iter().any(|it| it == setting),
                 "inside a job that has {waiver}, this site's setting `{setting}` cannot be honoured; give {waiver} here too"
             );
         }

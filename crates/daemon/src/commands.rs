@@ -173,7 +173,8 @@ impl Daemon {
             if let Some(job) = job.as_mut().filter(|job| job.on.as_ref().is_some_and(is_home)) {
                 job.on = options.on.filter(is_home).or(job.on.take());
             }
-            return Ok(Reply::InJob(job.map(Box::new)));
+            let waived = spawn::waived_by(keeper).map_err(|error| format!("looking at the job's keeper: {error}"))?;
+            return Ok(Reply::InJob { options: job.map(Box::new), waived });
         }
         if caller.uid == 0 && self.settings.root_jobs == Some(false) {
             return Err("a job of root's would give root here to each of its hosts. Run it as a user, or set `root_jobs = true`".into());
@@ -194,8 +195,8 @@ impl Daemon {
             (!self.settings.confine.is_empty() && !options.is_confined()).then_some("confine"),
             (!is_all(&self.settings.hosts) && hosts.is_none()).then_some("hosts"),
         ];
-        self.start_job(caller, claim, command, options, hosts).await.map(|()| Reply::Seized {
-            waived: waived.into_iter().flatten().map(String::from).collect(),
+        let waived = Vec::from_iter(waived.into_iter().flatten());
+        self.start_job(caller, claim, command, options, hosts, &waived).await.map(|()| Reply::Seized {
             read_only: self.settings.read_only.clone(),
             shows_baseline: self.spec.shown.faults,
         })

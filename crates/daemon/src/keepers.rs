@@ -115,6 +115,7 @@ impl Daemon {
         command: String,
         options: RunOptions,
         hosts: Option<BTreeSet<NodeId>>,
+        waived: &[&str],
     ) -> Result<(), String> {
         let job = self.state.next_job().await.map_err(|error| explain(&error))?;
         let user = self.users.name(caller.account).await;
@@ -145,7 +146,7 @@ impl Daemon {
             )
             .ok()
         });
-        let outcome = self.start_keeper(&spec, file, claim).await;
+        let outcome = self.start_keeper(&spec, waived, file, claim).await;
         // A keeper that has never spoken has left a file without an end.
         if outcome.is_err() {
             let row = spec.first_row().ended(NOT_STARTED, unix_seconds());
@@ -155,8 +156,15 @@ impl Daemon {
         outcome
     }
 
-    async fn start_keeper(&self, spec: &KeeperSpec, file: Option<File>, claim: &Rc<Claim>) -> Result<(), String> {
-        let mut child = spawn::start("keeper", spec, &self.identity, file).map_err(|error| format!("{error:#}"))?;
+    async fn start_keeper(
+        &self,
+        spec: &KeeperSpec,
+        waived: &[&str],
+        file: Option<File>,
+        claim: &Rc<Claim>,
+    ) -> Result<(), String> {
+        let mut child =
+            spawn::start("keeper", waived, spec, &self.identity, file).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
         self.keepers.borrow_mut().starting.insert(spec.key, Start { seized, claim: claim.clone() });
         let ended = spawn_local(async move { child.wait().await });

@@ -122,8 +122,7 @@ impl Daemon {
             let room_bytes = guests.hard_limit_bytes(&runner.cgroup).saturating_sub(terms.limit_bytes);
             let harmless_bytes = terms.harmless_bytes.min(rounded_down(room_bytes));
             let cache_bytes = rounded_down(users_cache_bytes / jobs_of[&(&runner.home, runner.key.uid())]);
-            let has_spent_lifts = runners.has_spent_lifts(runner, self.now());
-            let terms = Terms { has_spent_lifts, for_blocked: runners.lifts_for_blocked(runner), ..terms };
+            let terms = Terms { lifts: runners.lifts(runner), ..terms };
             runner.set_terms(Terms { runner_cores, harmless_bytes, cache_bytes, ..terms });
         }
     }

@@ -10,7 +10,7 @@ use roam_net::link::JobTag;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_os::clock::monotonic_ns;
 use roam_protocol::lease::STOPPED_AFTER_NS;
-use roam_protocol::lift::LiftBudget;
+use roam_protocol::lift::Lifts;
 use roam_protocol::listing::GuestRow;
 use roam_protocol::local::{FromRunner, JobLabel, RunnerSpec, Terms, ToRunner};
 use roam_protocol::{JobKey, NodeId};
@@ -39,9 +39,7 @@ pub struct Runners {
     /// Of the jobs that have asked for room. A runner is given its job's, and brings that to the next daemon.
     labels: HashMap<JobKey, JobLabel>,
     /// For each home and user, so that a new job does not bring a new budget.
-    lifts: HashMap<(NodeId, u32), LiftBudget>,
-    /// Likewise: see `Terms::for_blocked`.
-    lifts_for_blocked: HashMap<(NodeId, u32), LiftBudget>,
+    lifts: HashMap<(NodeId, u32), Lifts>,
     /// When a home last said that guests are on their way off this node, which is shutting down.
     pub last_evacuating: Duration,
 }
@@ -80,12 +78,8 @@ impl Runners {
         self.connected.values()
     }
 
-    pub fn has_spent_lifts(&self, runner: &Runner, now: Duration) -> bool {
-        self.lifts.get(&(runner.home.clone(), runner.key.uid())).is_some_and(|budget| budget.is_spent(now))
-    }
-
-    pub fn lifts_for_blocked(&self, runner: &Runner) -> LiftBudget {
-        self.lifts_for_blocked.get(&(runner.home.clone(), runner.key.uid())).copied().unwrap_or_default()
+    pub fn lifts(&self, runner: &Runner) -> Lifts {
+        self.lifts.get(&(runner.home.clone(), runner.key.uid())).copied().unwrap_or_default()
     }
 
     /// Those of the jobs that this job's user has here.
@@ -167,7 +161,8 @@ impl Daemon {
             state: self.settings.state(),
             cgroup,
         };
-        let mut child = spawn::start("runner", &spec, &self.identity, None).map_err(|error| format!("{error:#}"))?;
+        let mut child =
+            spawn::start("runner", &[], &spec, &self.identity, None).map_err(|error| format!("{error:#}"))?;
         let (waiters, started) = watch::channel(());
         runners.starting.insert(tag, Start { key, home: home.clone(), cgroup: spec.cgroup, waiters });
         let (daemon, own_start) = (self.clone(), started.clone());
@@ -244,15 +239,12 @@ impl Daemon {
                     FromRunner::Cached { bytes } => {
                         self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.cached_bytes = bytes);
                     }
-                    FromRunner::Lifted(length) => {
-                        let (now, lifts) = (self.now(), &mut self.runners.borrow_mut().lifts);
-                        lifts.retain(|_, budget| !budget.is_whole(now));
-                        lifts.entry((spec.home.clone(), key.uid())).or_default().spend(now, length);
-                    }
-                    FromRunner::WasBlocked(left) => {
-                        let lifts = &mut self.runners.borrow_mut().lifts_for_blocked;
-                        lifts.retain(|_, budget| !budget.is_whole(Duration::from_nanos(monotonic_ns())));
-                        lifts.entry((spec.home.clone(), key.uid())).or_default().merge(left);
+                    FromRunner::Lifted(length, left) => {
+                        let (now, lifts) = (Duration::from_nanos(monotonic_ns()), &mut self.runners.borrow_mut().lifts);
+                        lifts.retain(|_, ration| !ration.is_whole(now));
+                        let ration = lifts.entry((spec.home.clone(), key.uid())).or_default();
+                        ration.spend(now, length, false);
+                        ration.merge(left);
                     }
                     FromRunner::Evacuating => self.runners.borrow_mut().last_evacuating = self.now(),
                     FromRunner::NeedsMemory { least_bytes } => {

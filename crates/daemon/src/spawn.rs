@@ -24,19 +24,33 @@ pub fn can_pass(spec: &impl Serialize) -> bool {
 }
 
 /// Its output is a file in memory with the node's identity, so that it can start while the disk hangs.
-pub fn start(subcommand: &str, spec: &impl Serialize, identity: &Identity, input: Option<File>) -> Result<Child> {
+pub fn start(
+    subcommand: &str,
+    words: &[&str],
+    spec: &impl Serialize,
+    identity: &Identity,
+    input: Option<File>,
+) -> Result<Child> {
     let output = File::from(memfd_create("roam-identity", MemfdFlags::CLOEXEC).context("passing on the identity")?);
     output.write_all_at(&identity.to_bytes(), 0).context("passing on the identity")?;
     // This is the daemon's own version even after an upgrade has replaced the file.
     Command::new("/proc/self/exe")
         .arg0("roam")
         .arg(subcommand)
+        .args(words)
         .env(SPEC_VARIABLE, serde_json::to_string(spec)?)
         .current_dir("/")
         .stdin(input.map_or_else(Stdio::null, Stdio::from))
         .stdout(output)
         .spawn()
         .with_context(|| format!("starting a {subcommand}"))
+}
+
+/// Which of the site's settings `confine` and `hosts` that keeper's job has turned off. They are on its command line, where
+/// a command inside the job finds them without a daemon, and whatever has become of its environment.
+pub fn waived_by(keeper: i32) -> std::io::Result<Vec<String>> {
+    let words = fs::read_to_string(format!("/proc/{keeper}/cmdline"))?;
+    Ok(words.split_terminator('\0').skip(2).map(String::from).collect())
 }
 
 /// The keeper that traces the process, if one does.

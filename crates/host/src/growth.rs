@@ -162,7 +162,7 @@ impl Guard<'_> {
             let victim = victim.or_else(|| self.swaps.victim(&slots, free_bytes).filter(|_| !terms.must_page_out));
             victim.inspect(|slot| slot.page_out());
         }
-        let is_urgent = terms.is_urgent && !terms.has_spent_lifts && slots.iter().any(|slot| slot.is_paging_out());
+        let is_urgent = terms.is_urgent && slots.iter().any(|slot| slot.is_paging_out());
         self.rush = is_urgent.then(|| self.rush.take().unwrap_or_else(|| self.session.runner.watchdog.rush()));
         let has_room = |why| {
             let allowed_bytes = if why == Waking::ForLostChild { LOST_CHILD_BYTES } else { HANDLERS_BYTES };

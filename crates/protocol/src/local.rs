@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cpu::Cpu;
 use crate::job_file::RollChange;
-use crate::lift::LiftBudget;
+use crate::lift::Lifts;
 use crate::limits::{LimitRow, Surroundings};
 use crate::listing::{Event, GuestRow, JobRow, JobState, MoveRow, NodeRow, Overview, ProcessRow};
 use crate::placement::{Claim, Grant, Need, Outlook};
@@ -211,13 +211,15 @@ pub enum Reply {
         /// The folders that the site lets every confined job read.
         read_only: Vec<PathBuf>,
         shows_baseline: bool,
-        /// Which of the site's settings `confine` and `hosts` the job has turned off.
-        waived: Vec<String>,
     },
     /// The site confines jobs to these folders by default. The sender of `Run` is to prepare for that, and ask again.
     Confine(Vec<PathBuf>),
     /// The sender of `Run` is part of a job already, which has these options if its keeper is known.
-    InJob(Option<Box<RunOptions>>),
+    InJob {
+        options: Option<Box<RunOptions>>,
+        /// Which of the site's settings `confine` and `hosts` the job has turned off.
+        waived: Vec<String>,
+    },
     Processes {
         rows: Vec<ProcessRow>,
         /// The jobs whose processes are missing.
@@ -399,10 +401,8 @@ pub enum FromRunner {
     NeedsMemory { least_bytes: u64 },
     /// The memory that its file cache takes. Sent when that changes, and on reconnecting.
     Cached { bytes: u64 },
-    /// It has just lifted the guests' idle priority for this long, for slow steps.
-    Lifted(std::time::Duration),
-    /// It has done so because it was blocked, and this is left of `Terms::for_blocked`.
-    WasBlocked(LiftBudget),
+    /// It has just lifted the guests' idle priority for this long, and this is left of its copy of `Terms::lifts`.
+    Lifted(std::time::Duration, Lifts),
     /// Passes on `ToHost::Evacuating`.
     Evacuating,
 }
@@ -437,10 +437,8 @@ pub struct Terms {
     pub is_gentle: bool,
     /// The node is about to be switched off or suspended.
     pub is_shutting_down: bool,
-    /// Its user's runners have together lifted the guests' idle priority for as long as they may.
-    pub has_spent_lifts: bool,
-    /// The lifts that its user's runners have for when they are blocked, on `CLOCK_MONOTONIC`.
-    pub for_blocked: LiftBudget,
+    /// For how long its user's runners together may still lift the guests' idle priority.
+    pub lifts: Lifts,
     /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.
     pub runner_cores: Option<f32>,
 }

@@ -19,7 +19,7 @@ use roam_os::cgroup::Cgroup;
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Stat;
 use roam_os::tracee::Tracee;
-use roam_protocol::lift::LiftBudget;
+use roam_protocol::lift::Lifts;
 use roam_protocol::local::{FromRunner, Terms};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -43,6 +43,9 @@ struct Shared {
     /// Counts the hurried steps that are overdue.
     overdue: AtomicUsize,
     must_rest: AtomicBool,
+    may_hurry: AtomicBool,
+    /// A rush has begun a lift, which the watchdog's thread has yet to take over.
+    has_rushed: AtomicBool,
 }
 
 /// The watchdog's own thread.
@@ -52,9 +55,7 @@ struct Lifter {
     shared: Arc<Shared>,
     /// The thread that it watches.
     tid: i32,
-    for_blocked: LiftBudget,
-    /// Slow steps must not use up what keeps the lease.
-    for_steps: LiftBudget,
+    lifts: Lifts,
 }
 
 struct Overdue<'a>(&'a AtomicUsize);
@@ -70,9 +71,14 @@ impl Watchdog {
     /// Watches the calling runtime. `guests` is the cgroup of all the node's guests.
     pub fn start(guests: Cgroup, daemon: LineSender<FromRunner>, terms: watch::Receiver<Terms>) -> Self {
         let (runtime, tid) = (Handle::current(), rustix::thread::gettid().as_raw_pid());
-        let watchdog = Self(Arc::new(Shared { guests, overdue: 0.into(), must_rest: false.into() }));
-        let (shared, for_blocked, for_steps) = (watchdog.0.clone(), LiftBudget::default(), LiftBudget::default());
-        let mut lifter = Lifter { daemon, terms, shared, tid, for_blocked, for_steps };
+        let watchdog = Self(Arc::new(Shared {
+            guests,
+            overdue: 0.into(),
+            must_rest: false.into(),
+            may_hurry: false.into(),
+            has_rushed: false.into(),
+        }));
+        let mut lifter = Lifter { daemon, terms, shared: watchdog.0.clone(), tid, lifts: Lifts::default() };
         std::thread::spawn(move || {
             loop {
                 lifter.await_runner(&runtime);
@@ -100,7 +106,10 @@ impl Watchdog {
     /// For steps that cannot wait until they are overdue.
     pub fn rush(&self) -> Rush<'_> {
         self.0.overdue.fetch_add(1, Relaxed);
-        let _ = self.0.guests.set_idle(false);
+        if self.0.may_hurry.load(Relaxed) {
+            let _ = self.0.guests.set_idle(false);
+            self.0.has_rushed.store(true, Relaxed);
+        }
         Rush(&self.0.guests, Overdue(&self.0.overdue))
     }
 
@@ -133,14 +142,19 @@ impl Lifter {
         let (mut is_lifted, mut untold) = (false, Duration::ZERO);
         loop {
             let (began, terms, is_silent) = (now(), *self.terms.borrow(), !sign_of_life.is_finished());
-            self.for_blocked.merge(terms.for_blocked);
-            self.shared.must_rest.store(self.for_blocked.is_low(began), Relaxed);
-            let may_free = self.for_blocked.is_ample(began)
-                || began >= asked + LEASE_AT_STAKE && !self.for_blocked.is_spent(began);
+            self.lifts.merge(terms.lifts);
+            if self.shared.has_rushed.swap(false, Relaxed) && !is_lifted {
+                // It may have lasted since the last look.
+                self.lifts.spend(began, PATIENCE, false);
+                (is_lifted, untold) = (true, untold + PATIENCE);
+            }
+            self.shared.must_rest.store(self.lifts.must_guests_rest(began), Relaxed);
+            self.shared.may_hurry.store(self.lifts.may_hurry(began), Relaxed);
+            let may_free = self.lifts.may_free(began, began >= asked + LEASE_AT_STAKE);
             // One that is only busy, or short of CPU time itself, would gain nothing.
             let frees = is_silent && may_free && Stat::of_thread(self.tid).is_ok_and(|stat| stat.state != 'R');
             let is_hurried = !is_silent && self.shared.overdue.load(Relaxed) > 0;
-            let hurries = is_hurried && !terms.has_spent_lifts && !self.for_steps.is_spent(began);
+            let hurries = is_hurried && self.lifts.may_hurry(began);
             let was_lifted = is_lifted;
             is_lifted = (frees || hurries) && self.shared.guests.set_idle(false).is_ok();
             if was_lifted && !is_lifted {
@@ -152,10 +166,8 @@ impl Lifter {
             }
             std::thread::sleep(if is_lifted { BOOST } else { LOOK_AGAIN });
             let length = now() - began;
-            if is_lifted && frees {
-                self.for_blocked.spend(began + length, length);
-            } else if is_lifted {
-                self.for_steps.spend(began + length, length);
+            if is_lifted {
+                self.lifts.spend(began + length, length, frees);
                 untold += length;
             }
             if untold >= PATIENCE {
@@ -164,9 +176,8 @@ impl Lifter {
         }
     }
 
-    fn tell(&self, for_steps: &mut Duration) {
-        self.daemon.send(FromRunner::Lifted(std::mem::take(for_steps)));
-        self.daemon.send(FromRunner::WasBlocked(self.for_blocked));
+    fn tell(&self, untold: &mut Duration) {
+        self.daemon.send(FromRunner::Lifted(std::mem::take(untold), self.lifts));
     }
 }
 
