@@ -6,4 +6,8 @@
 
 **Cause.** `each_below` in `crates/os/src/confine/links.rs` skips an unlistable folder of the user unless it can be passed through now. But the job owns it, and can change its mode.
 
-**Open.** [`closed-folder-hides-link`](../../tests/cases/closed-folder-hides-link) shows it.
+**Fix.** A folder that cannot be listed is refused if it is the user's, or if the nearest one above it that can be seen is. That covers a second form: a folder of mode 400 can be listed, but hid what its subfolders held.
+
+**Cost.** Such a folder has to be opened or moved out first, even if it holds no link.
+
+**Test.** [`closed-folder-hides-link`](../../tests/cases/closed-folder-hides-link).

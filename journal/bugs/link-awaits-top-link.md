@@ -6,4 +6,12 @@
 
 **Cause.** `is_harmless` in `crates/os/src/confine/links.rs` accepts a link to a neighbour that does not exist. A link at the top of the folder may lead anywhere because it cannot be moved, but the job can remove it and give its name an alias.
 
-**Open.** [`link-awaits-top-link`](../../tests/cases/link-awaits-top-link) shows it.
+**Fix.** As the job starts, its keeper notes the names of the harmful links at the top of its folders. For that job they stay harmful, whatever becomes of them.
+
+**Rejected.** Refusing links to missing names does not help, since the job can put a file there first. Refusing all links to neighbours at the top would break locks that are links, and builds of libraries.
+
+**Cost.** One more listing of each top folder.
+
+**What remains.** A job can link to a name that is no such link as it starts, and that its user makes one later.
+
+**Test.** [`link-awaits-top-link`](../../tests/cases/link-awaits-top-link).

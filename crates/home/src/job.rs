@@ -10,6 +10,7 @@ use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
 use roam_os::confine::Relays;
+use roam_os::confine::links::TopLinks;
 use roam_os::locked::Locked;
 use roam_os::tracer::Tracer;
 use roam_protocol::job_file::Invocation;
@@ -77,8 +78,8 @@ pub struct Job {
     pub store: OnceLock<Arc<Store>>,
     /// Set if it is confined, once it has been seized.
     pub descriptor_relays: OnceLock<Relays>,
-    /// Whether the keeper makes its links, as it does for a confined job.
-    pub makes_links: Locked<bool>,
+    /// Set while the keeper makes its links, as it does for a confined job.
+    pub top_links: Locked<Option<Arc<TopLinks>>>,
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
@@ -124,7 +125,7 @@ impl Job {
             has_spread: Locked::new(false),
             shares_descriptors: Locked::new(false),
             servers: Servers::default(),
-            makes_links: Locked::new(spec.options.is_confined() && !spec.options.any_links),
+            top_links: Locked::new(None),
             cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),
             duplicates: Duplicates::default(),

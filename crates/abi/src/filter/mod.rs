@@ -224,6 +224,20 @@ fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {
     }
 }
 
+const IOPRIO_WHO_PROCESS: u32 = 1;
+
+/// The argument that names the thread whose priority, policy or CPUs the call sets.
+pub fn scheduled_argument(nr: u64) -> Option<usize> {
+    match nr as i64 {
+        libc::SYS_setpriority | libc::SYS_ioprio_set => Some(1),
+        libc::SYS_sched_setparam
+        | libc::SYS_sched_setscheduler
+        | libc::SYS_sched_setattr
+        | libc::SYS_sched_setaffinity => Some(0),
+        _ => None,
+    }
+}
+
 /// Worn as well by a confined job. It refuses the ways out that no namespace closes: typing into the terminal, which the
 /// user's shell would then read; the keys of the user's session; and other processes' limits, by which they can be made to dump core.
 /// It ends a process that asks for a child of which the keeper would not hear, and which would outlive the job and `roam kill`.
@@ -239,6 +253,7 @@ pub fn confined() -> Vec<Instruction> {
     // The keeper answers these for the job's terminal.
     let modes = Decision::when(SETS_MODES, TRACE, ALLOW);
     let foreground = Decision::when(is!(1: libc::TIOCGPGRP, libc::TIOCSPGRP), TRACE, modes);
+    let by_second = Decision::when(is!(1: 0), ALLOW, TRACE);
     compile(refuse.clone(), |nr| match nr {
         _ if nr == __NR_ioctl => {
             Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), foreground.clone())
@@ -247,6 +262,10 @@ pub fn confined() -> Vec<Instruction> {
             Decision::when(is!(0: 0), ALLOW, Decision::when(null(2, "no new limit"), ALLOW, refuse.clone()))
         }
         _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), untraced.clone(), unless_cgroups.clone()),
+        // A group or a user has processes outside the job. Of a single one, only the keeper can tell.
+        _ if nr == __NR_setpriority => Decision::when(is!(0: libc::PRIO_PROCESS), by_second.clone(), refuse.clone()),
+        _ if nr == __NR_ioprio_set => Decision::when(is!(0: IOPRIO_WHO_PROCESS), by_second.clone(), refuse.clone()),
+        _ if scheduled_argument(nr.into()) == Some(0) => Decision::when(is!(0: 0), ALLOW, TRACE),
         _ if nr == __NR_unshare => unless_cgroups.clone(),
         // The keeper makes and renames those links that are harmless.
         _ if [__NR_symlink, __NR_symlinkat, __NR_rename, __NR_renameat, __NR_renameat2].contains(&nr) => TRACE,

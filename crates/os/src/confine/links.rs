@@ -5,8 +5,9 @@
 //! - One to a name in the same folder, unless that is a harmful link. It gives nothing that renaming its target would not.
 //! - One to a file that the job can read anyway, and that its user can neither change nor replace, such as `/usr/bin/python3`.
 //!
-//! Any other link has to keep its path, so it may only be at the top of the job's folders: see [`refuse_movable`].
+//! Any other link has to keep its path, so it may only be at the top of the job's folders: see [`refuse_movable`] and [`TopLinks`].
 
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
@@ -38,7 +39,7 @@ pub(super) fn refuse_movable(writable: &[PathBuf]) -> io::Result<()> {
         let judge = || {
             let name = Name { root: File::open("/")?, start: None, path: link.into() };
             let entry = name.find(&[])?;
-            io::Result::Ok(name.is_harmless(&entry, read_link(&entry.folder, &entry.name)?))
+            io::Result::Ok(name.is_harmless(&entry, read_link(&entry.folder, &entry.name)?, &TopLinks::default()))
         };
         // Another job may be at work there.
         if is_at_top || judge().unwrap_or_else(|error| error.kind() == io::ErrorKind::NotFound) {
@@ -55,11 +56,12 @@ pub(super) fn refuse_movable(writable: &[PathBuf]) -> io::Result<()> {
 pub(super) fn each_below(folders: &[PathBuf], mut visit: impl FnMut(&Path, bool) -> io::Result<()>) -> io::Result<()> {
     let mut unseen = Vec::from_iter(folders.iter().map(|folder| (folder.clone(), true)));
     while let Some((folder, is_top)) = unseen.pop() {
-        let is_own = || std::fs::metadata(&folder).is_ok_and(|status| is_user(status.uid()));
+        // The job can open what is closed if that is its user's: this folder, or the one above that hides it.
+        let is_own = || folder.ancestors().find_map(|it| it.metadata().ok()).is_some_and(|it| is_user(it.uid()));
         let entries = match std::fs::read_dir(&folder) {
             Ok(entries) => entries,
-            // A job could hide a link in a folder that can be passed through but not listed.
-            Err(error) if is_own() && fs::access(&folder, Access::EXEC_OK).is_ok() => {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => continue,
+            Err(error) if is_own() => {
                 return Err(super::step(&format!("looking for links in {}", folder.display()))(error));
             }
             Err(_) => continue,
@@ -73,6 +75,36 @@ pub(super) fn each_below(folders: &[PathBuf], mut visit: impl FnMut(&Path, bool)
         }
     }
     Ok(())
+}
+
+/// The names at the top of the job's folders that were harmful links as it started, each with its folder's identity.
+/// They stay harmful if the job removes or replaces them, since its user may well make them again.
+#[derive(Default)]
+pub struct TopLinks(HashSet<((u64, u64), OsString)>);
+
+impl TopLinks {
+    /// For the job's first process, before it runs the command.
+    pub fn of(task: &Task, writable: &[PathBuf]) -> io::Result<Self> {
+        let (root, mut names) = (Name::new(task, libc::AT_FDCWD, "/".into())?, HashSet::new());
+        // One that cannot be listed is left to `refuse_movable`.
+        for folder in writable.iter().filter_map(|path| root.open(path).ok()) {
+            let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let Ok(listing) = fs::openat(&folder, ".", flags, Mode::empty()) else { continue };
+            let (place, mut link) = (identity(&folder)?, Entry { folder, name: OsString::new() });
+            let may_be_link = |it: &fs::DirEntry| matches!(it.file_type(), FileType::Symlink | FileType::Unknown);
+            for entry in fs::Dir::new(listing)?.flatten().filter(may_be_link) {
+                link.name = OsStr::from_bytes(entry.file_name().to_bytes()).into();
+                if read_link(&link.folder, &link.name).is_ok_and(|to| !root.is_harmless(&link, to, &Self::default())) {
+                    names.insert((place, link.name.clone()));
+                }
+            }
+        }
+        Ok(Self(names))
+    }
+
+    fn has(&self, folder: &OwnedFd, name: &OsStr) -> bool {
+        !self.0.is_empty() && identity(folder).ok().is_none_or(|folder| self.0.contains(&(folder, name.into())))
+    }
 }
 
 /// For the keeper, and for the job's first process.
@@ -123,26 +155,26 @@ impl Name {
     }
 
     /// Judges a link of this name. An error leaves the call to the kernel.
-    pub fn judge_link(self, target: PathBuf, private: &[&str]) -> io::Result<Verdict> {
+    pub fn judge_link(self, target: PathBuf, private: &[&str], top: &TopLinks) -> io::Result<Verdict> {
         let link = self.find(private)?;
         Ok(match fs::statat(&link.folder, &link.name, AtFlags::SYMLINK_NOFOLLOW) {
             _ if target.as_os_str().is_empty() => Verdict::Fails(Errno::NOENT),
             Ok(_) => Verdict::Fails(Errno::EXIST),
-            Err(Errno::NOENT) if self.is_harmless(&link, target.clone()) => Verdict::Make { target, link },
+            Err(Errno::NOENT) if self.is_harmless(&link, target.clone(), top) => Verdict::Make { target, link },
             Err(Errno::NOENT) => Verdict::Harmful,
             Err(error) => Verdict::Fails(error),
         })
     }
 
     /// Fails if this names anything but a link.
-    pub fn judge_rename(self, to: Self, private: &[&str]) -> io::Result<Verdict> {
+    pub fn judge_rename(self, to: Self, private: &[&str], top: &TopLinks) -> io::Result<Verdict> {
         let from = self.find(private)?;
         let target = match read_link(&from.folder, &from.name) {
             Err(Errno::NOENT) if may_rename(&from, &to.find(&[])?)? => return Ok(Verdict::Fails(Errno::NOENT)),
             target => target?,
         };
         let to = to.find(&[])?;
-        Ok(match self.is_harmless(&from, target) {
+        Ok(match self.is_harmless(&from, target, top) {
             true if identity(&from.folder)? == identity(&to.folder)? => Verdict::Rename { from, to },
             // In another folder its target would be another. Programs then make the link anew, as between file systems.
             true => Verdict::Fails(Errno::XDEV),
@@ -173,7 +205,7 @@ impl Name {
         open(&self.root, path, ResolveFlags::IN_ROOT)
     }
 
-    fn is_harmless(&self, link: &Entry, mut target: PathBuf) -> bool {
+    fn is_harmless(&self, link: &Entry, mut target: PathBuf, top: &TopLinks) -> bool {
         let mut met = Vec::new();
         while met.len() < LONGEST_CHAIN {
             // A circle leads nowhere.
@@ -183,6 +215,7 @@ impl Name {
             met.push(target.clone());
             let steps: Vec<_> = target.components().filter(|step| *step != Component::CurDir).collect();
             target = match steps[..] {
+                [Component::Normal(neighbour)] if top.has(&link.folder, neighbour) => return false,
                 [Component::Normal(neighbour)] => match read_link(&link.folder, neighbour) {
                     Ok(next) => next,
                     Err(error) => return error == Errno::INVAL || error == Errno::NOENT,

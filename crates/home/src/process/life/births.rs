@@ -9,6 +9,7 @@ use roam_abi::cpu::Registers;
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
+use roam_os::confine::links::TopLinks;
 use roam_os::confine::{Relays, seal_pipe};
 use roam_os::credentials::FileCredentials;
 use roam_os::sendings;
@@ -62,6 +63,10 @@ pub fn seize_root(job: &Arc<Job>) -> anyhow::Result<()> {
     if let Some(number) = job.spec.options.relays_pipe.filter(|_| job.spec.options.is_confined()) {
         let _ = job.descriptor_relays.set(Relays::of(pid.0, number).context("taking the line to its relays")?);
         job.reports.terminal.remember(pid);
+    }
+    if is_confined && !job.spec.options.any_links {
+        let links = TopLinks::of(&tracee.task()?, &job.spec.options.folders()).context("looking for links")?;
+        *job.top_links.borrow_mut() = Some(Arc::new(links));
     }
     for number in &job.spec.options.shared_pipes {
         seal_pipe(pid.0, *number).context("keeping the job from writing to its input pipe")?;

@@ -27,8 +27,8 @@ impl Process {
     /// For a thread that is entering a watched call. Whatever is not answered here is left to the kernel.
     pub async fn answer_for_link(&mut self, tid: Pid, registers: Registers) -> io::Result<()> {
         let (job, [a, b, c, d, e, _]) = (self.job.clone(), registers.args());
+        let Some(top) = job.top_links.borrow().clone() else { return Ok(()) };
         let (old_folder, old, folder, new, flags) = match registers.orig_rax as i64 {
-            _ if !job.makes_links.get() => return Ok(()),
             libc::SYS_symlink => (None, a, HERE, b, 0),
             libc::SYS_symlinkat => (None, a, b, c, 0),
             libc::SYS_rename => (Some(HERE), a, HERE, b, 0),
@@ -36,7 +36,7 @@ impl Process {
             libc::SYS_renameat2 => (Some(a), b, c, d, e as u32),
             // The keeper would not be held by that policy.
             libc::SYS_landlock_restrict_self => {
-                job.makes_links.set(false);
+                *job.top_links.borrow_mut() = None;
                 return Ok(());
             }
             _ => return Ok(()),
@@ -51,10 +51,10 @@ impl Process {
             let (rights, new) = (FileCredentials::of(tid.0)?, Name::new(&task, folder as i32, new)?);
             let renamed = old_folder.map(|folder| Name::new(&task, folder as i32, old.clone())).transpose()?;
             let (server, same_rights) = (job.files.servers.of(new.device()?), rights.clone());
-            let private = private_folders(&job.spec.options.folders());
+            let (private, top) = (private_folders(&job.spec.options.folders()), top.clone());
             let judge = move || match renamed {
-                Some(renamed) => renamed.judge_rename(new, &private),
-                None => new.judge_link(old, &private),
+                Some(renamed) => renamed.judge_rename(new, &private, &top),
+                None => new.judge_link(old, &private, &top),
             };
             let verdict = server.unless_stalled(0, server.run(move || same_rights.exercise(judge)?)).await?;
             if matches!(verdict, Verdict::Harmful) {

@@ -15,6 +15,7 @@ mod links;
 pub mod masks;
 mod parking;
 mod portals;
+mod priorities;
 mod reaching;
 pub mod reaping;
 pub mod recipients;
