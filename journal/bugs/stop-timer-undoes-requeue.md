@@ -9,4 +9,4 @@ were right before that fix.
 **Cause.** Putting the timer off parks a thread, which may be in a futex wait, and a needless expiry stops all threads. Each wait is then
 made again from the thread's registers, which name the first futex, and loses its place in the queue.
 
-**Open.** `tests/cases/stop-timer-undoes-requeue` shows it.
+**Fix.** That change was undone, and `tests/cases/stop-timer-undoes-requeue` passes. Bodies under `--recover` have always had the timer, so by reading they still have this bug.

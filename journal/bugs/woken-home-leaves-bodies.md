@@ -7,4 +7,4 @@ hours on the host's clock, the frozen body of a job without `--recover` was stil
 
 **Cause.** `Outages::may_sleep_by` lasts 580 s of the monotonic clock, which stands still in a suspend, and a resume does not clear it.
 
-**Open.** `tests/cases/woken-home-leaves-bodies` shows it.
+**Fix.** A resume tells the keepers that home no longer expects to sleep. That alone broke `long-suspend`, since a host that heard it before a new lease gave up at once. So a host takes note only once its lease holds. `tests/cases/woken-home-leaves-bodies` shows it.

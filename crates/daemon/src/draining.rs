@@ -39,6 +39,7 @@ impl Daemon {
 
     /// After a suspend, for which the node was vacated.
     pub fn resume(&self) {
+        self.keepers.borrow().tell_of_sleep(Duration::ZERO);
         let is_draining = self.state.is_draining() || self.cannot_host.is_some();
         self.placing.tell(|placer| placer.ledger.set_drain(is_draining.then_some(Pressure::Drain)));
     }

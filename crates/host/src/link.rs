@@ -206,9 +206,10 @@ impl Recipient for LinkReader {
         let session = &self.0;
         match message {
             ToHost::Renewed { asked_ns, token, received, may_sleep } => {
-                session.may_home_sleep.set(may_sleep);
                 self.1.acknowledge(received);
-                session.on_renewal(asked_ns, token)
+                session.on_renewal(asked_ns, token);
+                // A home that has woken may say so before it has renewed the lease, whose lapse its sleep still has to excuse.
+                session.may_home_sleep.update(|might| may_sleep || might && session.is_lapsed());
             }
             ToHost::ToCache(message) => {
                 session.cache.borrow_mut().receive(message);

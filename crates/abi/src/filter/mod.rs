@@ -77,7 +77,7 @@ const GATE_CALLS: [u32; 15] = [
 ];
 
 /// The program of a body: what the table lets it do natively is allowed, and all else goes to the runner.
-/// One that keeps a log for replay gets its random bytes from the runner too.
+/// One that keeps a log for replay gets its random bytes from the runner too, and the runner gives it a timer.
 pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
     compile(NOTIFY, |nr| {
         let caught = if nr == __NR_rt_sigreturn { TRACE } else { NOTIFY };
@@ -97,7 +97,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
             _ if nr == __NR_mmap => Decision::when(has!(3: MAP_HUGETLB), guest.clone(), ALLOW),
             _ if GATE_CALLS.contains(&nr) => ALLOW,
             _ if [__NR_clone3, __NR_seccomp, __NR_userfaultfd].contains(&nr) => TRACE,
-            _ if [__NR_timer_create, __NR_timer_settime].contains(&nr) => TRACE,
+            _ if is_logged && [__NR_timer_create, __NR_timer_settime].contains(&nr) => TRACE,
             _ if nr == __NR_setitimer => Decision::when(is!(0: ITIMER_VIRTUAL, ITIMER_PROF), ALLOW, guest.clone()),
             _ if nr == __NR_madvise => {
                 Decision::when(is!(2: MADV_POPULATE_WRITE, MADV_GUARD_INSTALL, MADV_GUARD_REMOVE), ALLOW, guest.clone())

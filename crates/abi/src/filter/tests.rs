@@ -118,7 +118,7 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
             Some(prctl) if at_gate && [15, 26, 35, 40, 41].contains(&(call.args[0] as u32)) => ALLOW,
             Some(setitimer) if at_gate && [1, 2].contains(&(call.args[0] as u32)) => ALLOW,
             Some(madvise) if at_gate && [23, 102, 103].contains(&(call.args[2] as u32)) => ALLOW,
-            Some(clone3 | seccomp | userfaultfd | timer_create | timer_settime) if at_gate => TRACE,
+            Some(clone3 | seccomp | userfaultfd) if at_gate => TRACE,
             Some(rt_sigreturn) => TRACE,
             _ => NOTIFY,
         };

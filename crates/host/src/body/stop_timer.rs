@@ -1,9 +1,8 @@
-//! Keeps a body that home may have given up or replayed from running again, when its host wakes from a pause.
+//! Keeps a body that may be replayed from running beside its replay, when its host wakes from a pause.
 //!
 //! The runner wakes no sooner than the body, so only the kernel can be in time. Each process has a timer for a little after the
 //! end of the lease, which the runner keeps putting off. Its signal is SIGCONT: sending that makes every thread of a seized
 //! process stop for its tracer before its next instruction. If the timer expires needlessly, they are simply released again.
-//! That is the rule for a body that gives its task no turn, so one that only computes and is starved needs no lift.
 
 use roam_image::script::Script;
 use roam_os::clock::now_ns;
@@ -25,7 +24,9 @@ pub struct StopTimer {
 impl Body {
     /// A thread that could run, of a process whose timer has to be put off. For parked threads, `release` sees to that.
     pub(super) fn next_for_stop_timer(&self) -> Option<Pid> {
-        let mut groups = self.threads.iter().filter_map(|(tid, it)| self.must_put_off(it.stop_timer?).then_some(*tid));
+        self.session.is_logged.then_some(())?;
+        let is_due = |group| self.threads[&group].stop_timer.is_some_and(|timer| self.must_put_off(timer));
+        let mut groups = self.threads.keys().copied().filter(|tid| is_due(*tid));
         groups.find_map(|group| Some(*self.threads.iter().find(|(_, it)| it.group == group && !it.is_parked())?.0))
     }
 
@@ -39,7 +40,7 @@ impl Body {
     pub(super) async fn set_stop_timer(&mut self, tid: Pid) -> anyhow::Result<()> {
         let group = self.thread(tid)?.group;
         let timer = self.thread(group)?.stop_timer;
-        if timer.is_some_and(|timer| !self.must_put_off(timer)) {
+        if !self.session.is_logged || timer.is_some_and(|timer| !self.must_put_off(timer)) {
             return Ok(());
         }
         let (tracee, runner) = (self.tracee(tid)?, self.session.runner.clone());
@@ -50,13 +51,13 @@ impl Body {
                 event[1] = libc::SIGCONT as u64 | (libc::SIGEV_SIGNAL as u64) << 32;
                 let (event, id) = (script.data(&event), script.room(1));
                 script.call(libc::SYS_timer_create, &[libc::CLOCK_BOOTTIME as u64, event, id]);
-                runner.watchdog.hurry_script(script, &tracee).await?.words::<1>(id)[0]
+                runner.watchdog.hurry(script.run(&tracee)).await?.words::<1>(id)[0]
             }
         };
         let (mut script, at_ns) = (Script::default(), self.session.overdue_ns());
         let setting = script.data(&[0, 0, at_ns / NS_PER_S, at_ns % NS_PER_S]);
         script.call(libc::SYS_timer_settime, &[id, libc::TIMER_ABSTIME as u64, setting, 0]);
-        runner.watchdog.hurry_script(script, &tracee).await?;
+        runner.watchdog.hurry(script.run(&tracee)).await?;
         self.thread(group)?.stop_timer = Some(StopTimer { id, at_ns });
         Ok(())
     }
@@ -64,6 +65,9 @@ impl Body {
     /// If so, the stop that it caused may be over, and nothing would keep the thread from running. If it expires only after
     /// this look, the thread stops again as soon as it is let go.
     pub(super) fn has_stop_timer_expired(&mut self, tid: Pid) -> anyhow::Result<bool> {
+        if !self.session.is_logged {
+            return Ok(false);
+        }
         let group = self.thread(tid)?.group;
         Ok(self.thread(group)?.stop_timer.is_some_and(|timer| timer.at_ns <= now_ns(libc::CLOCK_BOOTTIME)))
     }
