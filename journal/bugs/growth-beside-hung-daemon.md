@@ -1,0 +1,12 @@
+# A guest that grows while its host's daemon hangs is sent home and killed
+
+Found by a model trying to break the fix.
+
+## How it showed
+A guest grows to 800 MB on a host of 2 GB whose daemon is paused by SIGSTOP. It is moved to its home of 600 MB, since "its node was short of memory", and the kernel kills it there. With `CONTROL=1` it runs to its end.
+
+## Cause
+By reading: `unattended::grow` acts only when the daemon's socket has closed. A daemon that is there but does not answer still counts as a refusal.
+
+## State
+Open. `tests/cases/growth-beside-hung-daemon` shows it, and is expected to fail.
