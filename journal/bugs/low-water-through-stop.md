@@ -6,4 +6,8 @@
 
 **Cause.** By reading: `fails_at_stop` covers only calls that gave EINTR. A partial transfer, which this call now is, is resumed after a stop.
 
-**Open.** [`low-water-through-stop`](../../tests/cases/low-water-through-stop) shows it.
+**Fix.** A stop also ends a read that has some bytes and waits for more, with those bytes (`Interrupted::ends_at_stop`). That covers a low-water mark, `MSG_WAITALL` and a terminal's `VMIN`. It costs one more look at the socket when such a call is interrupted.
+
+**What is left.** By reading, a partly done write to a pipe or a socket goes on after a stop, as it always has. That was not tried.
+
+**Test.** `tests/cases/low-water-through-stop`.

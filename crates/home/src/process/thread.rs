@@ -275,7 +275,8 @@ impl Thread {
 
     /// For a parked thread that job control has stopped. The program may notice that, as it natively would.
     pub fn show_stop(&mut self) -> io::Result<()> {
-        if self.interrupted.is_some_and(|call| call.fails_at_stop) { self.end_call(EINTR) } else { Ok(()) }
+        let Some(call) = self.interrupted.filter(|call| call.ends_at_stop) else { return Ok(()) };
+        self.end_call(if call.done > 0 { call.done as i64 } else { EINTR })
     }
 
     /// For a deputy thread that may have been given a call.

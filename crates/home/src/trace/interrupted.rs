@@ -40,8 +40,8 @@ pub struct Interrupted {
     pub plain: Option<PlainTransfer>,
     /// Set if it was shielded, and a SIGCONT has cut it.
     pub whole: Option<WholeCall>,
-    /// Linux does not make it again by itself, so a stop by job control ends it with EINTR.
-    pub fails_at_stop: bool,
+    /// Linux does not make it again by itself, so a stop by job control ends it, with what it has done or with EINTR.
+    pub ends_at_stop: bool,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -228,7 +228,7 @@ impl Interrupted {
             descriptor: None,
             plain: None,
             whole: None,
-            fails_at_stop: false,
+            ends_at_stop: false,
         }
     }
 
@@ -276,7 +276,7 @@ impl Interrupted {
                 expiry_ns: expiry_ns(done),
                 descriptor,
                 plain,
-                fails_at_stop: false,
+                ends_at_stop: transfer.awaits_more_input(),
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
@@ -297,7 +297,7 @@ impl Interrupted {
                 descriptor,
                 plain,
                 whole,
-                fails_at_stop: result == EINTR,
+                ends_at_stop: result == EINTR,
             }
         })
     }

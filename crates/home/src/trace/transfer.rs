@@ -302,6 +302,11 @@ impl<'a> Transfer<'a> {
         self.raw_read().is_some()
     }
 
+    /// For a call that [is short](Self::is_short): whether it is waiting for further bytes from a socket or a terminal.
+    pub fn awaits_more_input(self) -> bool {
+        self.nr == SYS_recvfrom || self.least_bytes().is_some()
+    }
+
     /// For a read of a raw terminal or of a stream socket: with how many bytes it returns.
     fn least_bytes(self) -> Option<u64> {
         let of_socket = || {
