@@ -6,4 +6,10 @@
 
 **Cause.** By reading: `open` and `fstat` are turned to the first CPU's file, but `stat` is not. Real CPUs beyond the count keep their real files, which contradict the others.
 
-**Open.** [`topology-not-copied`](../../tests/cases/topology-not-copied) shows it.
+**Fix.** A call is turned to the first CPU's file only if home lacks the one that it names. A home that has CPUs beyond the count keeps all its own topology, as before 0db66517.
+
+**Cost.** Under such a small `--cpus`, a tool that counts cores by their files finds home's.
+
+**Not built.** Hiding the files of the further CPUs would take a stop at every `stat` and listing. Giving them a shown CPU's text would leave a CPU out of its own siblings.
+
+**Test.** `tests/cases/topology-not-copied`.

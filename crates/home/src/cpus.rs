@@ -87,9 +87,9 @@ impl ShownCpus {
         Self::is_list(path) || self.topology(path).is_some()
     }
 
-    /// For a file that tells where a CPU lies: its like for the first CPU, which exists, and its text. Each CPU is a core, and
-    /// all are in one socket.
-    pub fn topology(&self, path: &Path) -> Option<(PathBuf, String)> {
+    /// For a file that tells where a CPU lies: its like for the first CPU if home lacks it, and its text. Each CPU is a core, and
+    /// all are in one socket. A home that has CPUs beyond the count keeps its own topology, since their files would contradict that.
+    pub fn topology(&self, path: &Path) -> Option<(Option<PathBuf>, String)> {
         let (cpu, name) = path.strip_prefix(SYSFS).ok()?.to_str()?.strip_prefix("cpu")?.split_once("/topology/")?;
         let cpu = cpu.parse().ok().filter(|number: &usize| *number < self.count && number.to_string() == cpu)?;
         let format = |cpus: Range<usize>| match Vec::from_iter(cpus) {
@@ -103,7 +103,8 @@ impl ShownCpus {
             "core_siblings" | "package_cpus" | "die_cpus" => format(0..self.count),
             _ => return None,
         };
-        Some((Path::new(SYSFS).join("cpu0/topology").join(name), text + "\n"))
+        (last_in_list(&fs::read_to_string(Path::new(SYSFS).join("online")).ok()?)? < self.count).then_some(())?;
+        Some(((!path.exists()).then(|| Path::new(SYSFS).join("cpu0/topology").join(name)), text + "\n"))
     }
 
     fn format_mask(&self, cpus: &[usize]) -> String {
@@ -120,7 +121,7 @@ impl ShownCpus {
             return Some(self.cpuinfo(&own));
         }
         // Programs size arrays by the others and index them by `getcpu`, so those never shrink.
-        let is_too_low = own.trim().rsplit(['-', ',']).next()?.parse::<usize>().ok()? < last;
+        let is_too_low = last_in_list(&own)? < last;
         match path.file_name()?.to_str()? {
             "online" => Some(range()),
             "kernel_max" => is_too_low.then(|| format!("{last}\n")),
@@ -162,6 +163,10 @@ impl ShownCpus {
         };
         status.split_inclusive(|byte| *byte == b'\n').flat_map(amend).collect()
     }
+}
+
+fn last_in_list(cpus: &str) -> Option<usize> {
+    cpus.trim().rsplit(['-', ',']).next()?.parse().ok()
 }
 
 /// Those on which the thread may run.

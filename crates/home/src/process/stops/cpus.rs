@@ -85,7 +85,7 @@ impl Process {
 
     async fn turn_to_first_cpu(&mut self, cpus: &ShownCpus, tid: Pid, call: Registers) -> io::Result<()> {
         let thread = self.thread(tid)?;
-        let Some((path, _)) = named_topology(cpus, &thread.tracee, &call).await else { return Ok(()) };
+        let Some((Some(path), _)) = named_topology(cpus, &thread.tracee, &call).await else { return Ok(()) };
         let by_path = |path| match path_argument(&call) {
             0 => Registers { rdi: path, ..call },
             _ => Registers { rsi: path, ..call },
@@ -187,7 +187,7 @@ fn path_argument(call: &Registers) -> usize {
 }
 
 /// [`ShownCpus::topology`] for the path that such a call names.
-async fn named_topology(cpus: &ShownCpus, thread: &Tracee, call: &Registers) -> Option<(PathBuf, String)> {
+async fn named_topology(cpus: &ShownCpus, thread: &Tracee, call: &Registers) -> Option<(Option<PathBuf>, String)> {
     let path = short_path(thread, call.args()[path_argument(call)]).await?;
     path.parent()?.ends_with("topology").then_some(())?;
     let has_folder = path_argument(call) > 0 && call.rdi as i32 != libc::AT_FDCWD && path.is_relative();
