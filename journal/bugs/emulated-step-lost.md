@@ -6,4 +6,8 @@
 
 **Cause.** By reading: the instruction faults, and the runner moves the thread past it without a look at the trap flag.
 
-**Open.** [`emulated-step-lost`](../../tests/cases/emulated-step-lost) shows it.
+**Fix.** The runner carries out no instruction for a thread whose trap flag is set. The process comes home and runs it there (`Body::would_lose_step`), as it would have after its first trap.
+
+**Cost.** One more reading of the registers for each instruction that the runner carries out.
+
+**Test.** `tests/cases/emulated-step-lost`.

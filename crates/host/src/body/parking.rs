@@ -44,6 +44,9 @@ impl Body {
             return Ok(self.tracee(tid)?.resume(0)?);
         }
         match self.settle(tid, status)? {
+            Some(Cause::Fault(info)) if self.would_lose_step(tid, &info)? => {
+                self.go_home(tid, "it single-steps itself".to_owned(), false)?
+            }
             Some(Cause::Fault(info)) if self.is_access(&info) => self.on_access(tid).await?,
             Some(Cause::FaultInStub) => {
                 // The call is made again without it, and fails as it should.
@@ -57,6 +60,13 @@ impl Body {
             None => {}
         }
         self.release(tid).await
+    }
+
+    /// An instruction that the runner carries out in a thread's place gives no trap, whatever the thread's flags ask for.
+    fn would_lose_step(&mut self, tid: Pid, info: &SignalInfo) -> anyhow::Result<bool> {
+        const TRAP_FLAG: u64 = 1 << 8;
+        let may_be_emulated = self.is_access(info) || info.signal() == libc::SIGSEGV && info.code() == libc::SI_KERNEL;
+        Ok(may_be_emulated && self.tracee(tid)?.registers()?.eflags & TRAP_FLAG != 0)
     }
 
     pub(super) async fn park(&mut self, tid: Pid) -> anyhow::Result<()> {
