@@ -17,3 +17,5 @@ Two other ways were weighed and not built. A check at the fork's entry leaves th
 **Tests.** `tests/cases/parents-signal-kills-child`, and `threads-fork-after-kill` for the other side.
 
 **Cost.** Two look-ups at such a birth. On a kernel that does not describe its types, the signal is passed on as before.
+
+**What is left.** The fix has since been [narrowed](late-child-survives.md) to senders who cannot tell that the child was late.

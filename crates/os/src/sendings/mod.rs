@@ -29,9 +29,9 @@ enum Kind {
     /// Under the first thread and signal 0.
     Fatal,
     Named,
-    /// These count, in the same way as `Fatal`, the fatal signals for the process alone and those that may be for its group.
-    Alone,
-    Group,
+    /// These count, in the same way as `Fatal`, the two sorts of fatal signal that [`may_leave_child`] tells apart.
+    AllowsChild,
+    ForbidsChild,
 }
 
 /// The kernel drops the keys that were used longest ago.
@@ -65,9 +65,10 @@ pub fn may_be_doomed(pid: i32) -> bool {
     count(pid, 0, Kind::Fatal) > 0
 }
 
-/// Whether the process's fatal signals are known to have been meant for it alone, and none for its group.
-pub fn is_killed_alone(pid: i32) -> bool {
-    count(pid, 0, Kind::Alone) > 0 && count(pid, 0, Kind::Group) == 0
+/// Whether a fork that ends after the process's fatal signals may pass for one that came first. It may not if one was for a whole
+/// group, or if its sender could go on at once, and see that there was no such child.
+pub fn may_leave_child(pid: i32) -> bool {
+    count(pid, 0, Kind::AllowsChild) > 0 && count(pid, 0, Kind::ForbidsChild) == 0
 }
 
 /// A number that changes, inside the sender's call, with each signal that is going to end or stop the process. It may change

@@ -26,6 +26,7 @@ const KEY: i16 = -8 - size_of::<Key>() as i16;
 const COUNT: i16 = KEY - 8;
 /// What became of the signal.
 const OUTCOME: i16 = COUNT - 8;
+const SENDERS_CALL: i16 = OUTCOME - 8;
 const DROPPED: i32 = 1;
 const ALREADY_PENDING: i32 = 2;
 
@@ -77,7 +78,7 @@ pub fn on_sending(types: &KernelTypes, tracer: i32, table: i32, halts: i32) -> i
     note_name(&mut code, types, tracer, table)?;
     ends.extend(jump_unless_halting(&mut code, types)?);
     let is_other = jump_unless_fatal(&mut code, tracer);
-    note_audience(&mut code, table);
+    note_audience(&mut code, types, tracer, table)?;
     code.land(is_other);
     ends.extend(jump_if_blocked(&mut code, types)?);
     count_halt(&mut code, halts);
@@ -221,14 +222,16 @@ fn count_halt(code: &mut Code, halts: i32) {
     code.add_atomically(1, RESULT);
 }
 
-/// Notes whether the signal may be on its way to a whole group. For a user's signal, only the sender's call tells.
-fn note_audience(code: &mut Code, table: i32) {
+/// Notes whether the signal forbids a later child. For a user's signal, only the sender's call tells.
+fn note_audience(code: &mut Code, types: &KernelTypes, tracer: i32, table: i32) -> io::Result<()> {
+    use libc::{SYS_pidfd_send_signal, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_tgkill, SYS_tkill};
     const PIDFD_SIGNAL_PROCESS_GROUP: i32 = 4;
     type Call = libc::user_regs_struct;
+    let [parent, tgid] = types.offsets("task_struct", ["parent", "tgid"])?;
     // The kernel sends these to groups: the first for a file, and the others, without details, for a terminal.
-    let mut for_group = vec![code.jump_if(SIGNAL, Is, Number(libc::SIGIO))];
+    let mut forbidding = vec![code.jump_if(SIGNAL, Is, Number(libc::SIGIO))];
     let has_details = code.jump_if(DETAILS, HasAnyOf, Number(!1));
-    for_group.extend([libc::SIGHUP, libc::SIGINT].map(|signal| code.jump_if(SIGNAL, Is, Number(signal))));
+    forbidding.extend([libc::SIGHUP, libc::SIGINT].map(|signal| code.jump_if(SIGNAL, Is, Number(signal))));
     code.land([has_details]);
 
     code.call(GET_CURRENT_TASK_BTF);
@@ -241,18 +244,35 @@ fn note_audience(code: &mut Code, table: i32) {
     };
     let is_other = jump_unless_in(code, libc::SYS_kill);
     code.read_int(RESULT, KEPT, offset_of!(Call, rdi) as i32);
-    for_group.extend([code.jump_if(RESULT, Is, Number(0)), code.jump_if(RESULT, HasAnyOf, Number(i32::MIN))]);
+    forbidding.extend([code.jump_if(RESULT, Is, Number(0)), code.jump_if(RESULT, HasAnyOf, Number(i32::MIN))]);
+    // Only a tracee's `kill` is kept from returning until its victim has ended.
+    code.call(GET_CURRENT_TASK_BTF);
+    code.read_word(RESULT, RESULT, parent);
+    code.read_int(RESULT, RESULT, tgid);
+    forbidding.push(code.jump_if(RESULT, IsNot, Number(tracer)));
     code.land([is_other]);
-    let is_other = jump_unless_in(code, libc::SYS_pidfd_send_signal);
+    let is_other = jump_unless_in(code, SYS_pidfd_send_signal);
     code.read_int(RESULT, KEPT, offset_of!(Call, r10) as i32);
-    for_group.push(code.jump_if(RESULT, HasAnyOf, Number(PIDFD_SIGNAL_PROCESS_GROUP)));
+    forbidding.push(code.jump_if(RESULT, HasAnyOf, Number(PIDFD_SIGNAL_PROCESS_GROUP)));
     code.land([is_other]);
 
-    count(code, table, Number(0), Kind::Alone);
+    // The other calls return at once, which matters unless the victim itself has made them.
+    code.read_int(RESULT, KEPT, offset_of!(Call, orig_rax) as i32);
+    code.store_local(SENDERS_CALL, RESULT);
+    code.read_int(KEPT, THREAD, tgid);
+    find_own_pid(code);
+    let is_victim = code.jump_if(RESULT, Is, Register(KEPT));
+    code.load_local(RESULT, SENDERS_CALL);
+    let calls = [SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_pidfd_send_signal];
+    forbidding.extend(calls.map(|call| code.jump_if(RESULT, Is, Number(call as i32))));
+    code.land([is_victim]);
+
+    count(code, table, Number(0), Kind::AllowsChild);
     let is_counted = code.jump_if(SIGNAL, Is, Register(SIGNAL));
-    code.land(for_group);
-    count(code, table, Number(0), Kind::Group);
+    code.land(forbidding);
+    count(code, table, Number(0), Kind::ForbidsChild);
     code.land([is_counted]);
+    Ok(())
 }
 
 /// A program can send only one signal from here, and SIGCONT is the one that makes every traced thread trap.

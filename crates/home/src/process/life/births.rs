@@ -130,14 +130,14 @@ impl Process {
         self.record.children.borrow_mut().note_reuse(child);
         self.job.cpus.iter().for_each(|cpus| cpus.inherit(parent, child));
         self.job.reports.count(|totals| totals.processes += u64::from(flags & THREAD == 0));
-        // Another thread has a signal that natively would have ended this one before its fork. If that was sent to their group, the
-        // child must not escape it. Otherwise the fork may as well have come first.
+        // Another thread has a signal that natively would have ended this one before its fork. So the child, which has not run,
+        // goes too, unless the fork may as well have come first.
         let awaited_signals = self.record.facts.borrow().awaited_signals;
         let overdue = (flags & THREAD == 0).then(|| overdue_signal(&self.job, &self.threads, parent, awaited_signals));
         // The thread that has taken it may be too far gone to show that.
         let taken = self.threads.values().filter(|it| it.group == group).find_map(|it| it.fatal_signal);
         let overdue = overdue.map(|overdue| overdue.or(taken.filter(|_| forker.is_dying())));
-        let overdue = overdue.flatten().filter(|_| !sendings::is_killed_alone(group.0));
+        let overdue = overdue.flatten().filter(|_| !sendings::may_leave_child(group.0));
         let pass_on = |child: &Tracee| _ = overdue.map(|signal| child.signal_process(signal));
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);

@@ -234,11 +234,11 @@ impl Process {
             end_unclaimed(&self.job, child);
             return Ok(());
         }
-        // Another thread has taken that signal. Natively it may have prevented the fork, so the child must not escape one for their group.
+        // Another thread has taken that signal. Natively it may have prevented the fork, so the child goes too, as in `adopt`.
         let signal = libc::WTERMSIG(maker.exit_status()?);
         let is_late = |status: Fields| {
             Action::of(&status, signal) == Action::Terminate
-                && !sendings::is_killed_alone(status.number("Tgid", 10) as i32)
+                && !sendings::may_leave_child(status.number("Tgid", 10) as i32)
         };
         if ![0, libc::SIGKILL].contains(&signal) && Fields::of(tid.0, "status").is_ok_and(is_late) {
             self.job.tracer.signal_process(child, signal);
