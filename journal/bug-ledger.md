@@ -2,9 +2,9 @@
 
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
-| the 88 cases that failed at b1890f55 | 80 | 8 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 79 | 27 | the last lines of `tests/cases/unshown.txt` |
-| known before | 4 | 60 | 98 |
+| the 88 cases that failed at b1890f55 | 86 | 2 | 0 |
+| found since, or second forms of those; fixes' own regressions included | 127 | 32 | the last lines of `tests/cases/unshown.txt` |
+| known before | 13, and 13 in part | 47 | 89 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
 What it takes to meet a bug, in the README's list, is model-labelled.
@@ -68,21 +68,21 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [quit-in-outage](bugs/quit-in-outage.md) | mended | `tests/cases/quit-in-outage` |
 | [ignored-twice-hangs](bugs/ignored-twice-hangs.md) | mended | `tests/cases/ignored-twice-hangs` |
 | [trap-like-exit](bugs/trap-like-exit.md) | mended | `tests/cases/trap-like-exit` |
-| [brake-undoes-stop](bugs/brake-undoes-stop.md) | open | `tests/cases/brake-undoes-stop` |
+| [brake-undoes-stop](bugs/brake-undoes-stop.md) | mended | `tests/cases/brake-undoes-stop` |
 | [confined-link-lock](bugs/confined-link-lock.md) | mended | `tests/cases/confined-link-lock` |
 | [cluster-jobs-omits-home](bugs/cluster-jobs-omits-home.md) | mended | `tests/cases/cluster-jobs-omits-home` |
-| [cpus-without-cores](bugs/cpus-without-cores.md) | open | `tests/cases/cpus-without-cores` |
-| [own-thread-count-ignored](bugs/own-thread-count-ignored.md) | open | `tests/cases/own-thread-count-ignored` |
+| [cpus-without-cores](bugs/cpus-without-cores.md) | mended | `tests/cases/cpus-without-cores` |
+| [own-thread-count-ignored](bugs/own-thread-count-ignored.md) | mended | `tests/cases/own-thread-count-ignored` |
 | [advised-neighbours](bugs/advised-neighbours.md) | mended | `tests/cases/advised-neighbours` |
-| [remap-in-precopy](bugs/remap-in-precopy.md) | open | `tests/cases/remap-in-precopy` |
+| [remap-in-precopy](bugs/remap-in-precopy.md) | mended | `tests/cases/remap-in-precopy` |
 | [answer-across-shared-edge](bugs/answer-across-shared-edge.md) | mended | `tests/cases/answer-across-shared-edge` |
 | [stat-breaks-lease](bugs/stat-breaks-lease.md) | mended | `tests/cases/stat-breaks-lease` |
 | [kept-input-refuses-lease](bugs/kept-input-refuses-lease.md) | mended | `tests/cases/kept-input-refuses-lease` |
 | [loan-sets-atime](bugs/loan-sets-atime.md) | mended | `tests/cases/loan-sets-atime` |
-| [parents-signal-kills-child](bugs/parents-signal-kills-child.md) | open | `tests/cases/parents-signal-kills-child` |
+| [parents-signal-kills-child](bugs/parents-signal-kills-child.md) | mended | `tests/cases/parents-signal-kills-child` |
 | [empty-wait-writes](bugs/empty-wait-writes.md) | mended | `tests/cases/empty-wait-writes` |
 | [own-reads-uncounted](bugs/own-reads-uncounted.md) | mended | `tests/cases/own-reads-uncounted` |
-| [own-cpu-refused](bugs/own-cpu-refused.md) | open | `tests/cases/own-cpu-refused` |
+| [own-cpu-refused](bugs/own-cpu-refused.md) | mended | `tests/cases/own-cpu-refused` |
 | [named-threads-forgotten](bugs/named-threads-forgotten.md) | mended | `tests/cases/named-threads-forgotten` |
 | [ignored-seen-pending](bugs/ignored-seen-pending.md) | mended | `tests/cases/ignored-seen-pending` |
 | [rehearsed-own-link](bugs/rehearsed-own-link.md) | mended | `tests/cases/rehearsed-own-link` |
@@ -106,46 +106,67 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 |---|---|---|
 | [alarm-in-cut](bugs/alarm-in-cut.md) | mended | `tests/cases/alarm-in-cut` |
 | [alarm-just-before-timeout](bugs/alarm-just-before-timeout.md) | open | `tests/cases/alarm-just-before-timeout` |
+| [atomic-beside-script](bugs/atomic-beside-script.md) | mended | `tests/programs/regressions/atomic-beside-script.c` |
 | [born-on-drained-host](bugs/born-on-drained-host.md) | open | `tests/cases/born-on-drained-host` |
+| [brief-job-between-daemons](bugs/brief-job-between-daemons.md) | mended | `tests/cases/brief-job-between-daemons` |
 | [buffer-changed-in-read](bugs/buffer-changed-in-read.md) | mended | `tests/cases/buffer-changed-in-read` |
-| [buffer-lost-to-brk](bugs/buffer-lost-to-brk.md) | open | `tests/cases/buffer-lost-to-brk` |
+| [buffer-lost-to-brk](bugs/buffer-lost-to-brk.md) | mended | `tests/cases/buffer-lost-to-brk` |
 | [cached-input-refuses-lease](bugs/cached-input-refuses-lease.md) | open | `tests/cases/cached-input-refuses-lease` |
+| [closed-folder-hides-link](bugs/closed-folder-hides-link.md) | mended | `tests/cases/closed-folder-hides-link` |
 | [closed-input-not-replayed](bugs/closed-input-not-replayed.md) | mended | `tests/cases/closed-input-not-replayed` |
 | [closed-read-faults](bugs/closed-read-faults.md) | mended | `tests/programs/regressions/closed-read-faults.c` |
 | [confined-late-lock](bugs/confined-late-lock.md) | open | `tests/cases/confined-late-lock` |
+| [confined-root-large-file](bugs/confined-root-large-file.md) | open | `tests/cases/confined-root-large-file` |
 | [confined-root-size-limit](bugs/confined-root-size-limit.md) | mended | `tests/cases/confined-root-size-limit` |
 | [container-first-stops](bugs/container-first-stops.md) | mended | named in its file |
 | [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | open | `tests/cases/cpu-limit-awaited-twice` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
 | [drain-beside-cut](bugs/drain-beside-cut.md) | mended | `tests/cases/drain-beside-cut` |
 | [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
+| [emulated-step-lost](bugs/emulated-step-lost.md) | mended | `tests/cases/emulated-step-lost` |
 | [end-between-daemons](bugs/end-between-daemons.md) | mended | `tests/cases/end-between-daemons` |
 | [ended-last-digit](bugs/ended-last-digit.md) | mended | named in its file |
 | [enrolled-anew-strands-job](bugs/enrolled-anew-strands-job.md) | mended | `tests/cases/enrolled-anew-strands-job` |
 | [evacuated-in-fifo-open](bugs/evacuated-in-fifo-open.md) | open | `tests/cases/evacuated-in-fifo-open` |
-| [first-step-lost](bugs/first-step-lost.md) | open | `tests/cases/first-step-lost` |
+| [first-step-lost](bugs/first-step-lost.md) | mended | `tests/cases/first-step-lost` |
 | [flagged-write-cut-short](bugs/flagged-write-cut-short.md) | mended | `tests/cases/flagged-write-cut-short` |
 | [forks-beside-cut](bugs/forks-beside-cut.md) | open | `tests/cases/forks-beside-cut` |
-| [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | open | `tests/cases/held-dies-of-real-time` |
-| [held-takes-other-code](bugs/held-takes-other-code.md) | open | `tests/cases/held-takes-other-code` |
+| [growth-beside-hung-daemon](bugs/growth-beside-hung-daemon.md) | open | `tests/cases/growth-beside-hung-daemon` |
+| [growth-without-daemon](bugs/growth-without-daemon.md) | mended | `tests/cases/growth-without-daemon` |
+| [heir-reads-commands](bugs/heir-reads-commands.md) | mended | `tests/cases/heir-reads-commands` |
+| [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | mended | `tests/cases/held-dies-of-real-time` |
+| [held-takes-other-code](bugs/held-takes-other-code.md) | mended | `tests/cases/held-takes-other-code` |
+| [holders-without-daemon](bugs/holders-without-daemon.md) | mended | `tests/cases/holders-without-daemon` |
 | [ignored-outlives-exec](bugs/ignored-outlives-exec.md) | mended | `tests/programs/regressions/ignored-outlives-exec.c` |
 | [interrupted-direct-read](bugs/interrupted-direct-read.md) | mended | named in its file |
+| [join-loses-answer](bugs/join-loses-answer.md) | mended | `tests/cases/join-loses-answer` |
+| [kill-after-upgrade](bugs/kill-after-upgrade.md) | mended | `tests/cases/kill-after-upgrade` |
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
+| [late-child-survives](bugs/late-child-survives.md) | mended | `tests/cases/late-child-survives` |
+| [later-signal-wins](bugs/later-signal-wins.md) | mended | `tests/cases/later-signal-wins` |
+| [lent-page-left-behind](bugs/lent-page-left-behind.md) | open | `tests/cases/lent-page-left-behind` |
+| [link-awaits-top-link](bugs/link-awaits-top-link.md) | mended | `tests/cases/link-awaits-top-link` |
 | [locked-memory-kills](bugs/locked-memory-kills.md) | mended | `tests/cases/locked-memory-kills` |
+| [locked-zeros-not-resident](bugs/locked-zeros-not-resident.md) | open | `tests/cases/locked-zeros-not-resident` |
 | [long-losses-forgotten](bugs/long-losses-forgotten.md) | mended | `tests/cases/long-losses-forgotten` |
 | [loss-hidden-by-reload](bugs/loss-hidden-by-reload.md) | mended | `tests/cases/loss-hidden-by-reload` |
+| [loss-told-in-output](bugs/loss-told-in-output.md) | mended | `tests/cases/loss-told-in-output` |
 | [losses-left-out](bugs/losses-left-out.md) | mended | `tests/cases/losses-left-out` |
 | [losses-on-full-disk](bugs/losses-on-full-disk.md) | mended | `tests/cases/losses-on-full-disk` |
 | [lost-fork-reruns-job](bugs/lost-fork-reruns-job.md) | mended | `tests/cases/lost-fork-reruns-job` |
 | [low-water-cut-short](bugs/low-water-cut-short.md) | mended | `tests/cases/low-water-cut-short` |
-| [low-water-recvmsg](bugs/low-water-recvmsg.md) | open | `tests/cases/low-water-recvmsg` |
+| [low-water-recvmsg](bugs/low-water-recvmsg.md) | mended | `tests/cases/low-water-recvmsg` |
+| [low-water-through-stop](bugs/low-water-through-stop.md) | mended | `tests/cases/low-water-through-stop` |
 | [machine-preloads-thread](bugs/machine-preloads-thread.md) | open | `tests/cases/machine-preloads-thread` |
+| [manual-short-tasks-pass-limit](bugs/manual-short-tasks-pass-limit.md) | open | `tests/cases/manual-short-tasks-pass-limit` |
+| [many-losses](bugs/many-losses.md) | mended | `tests/cases/many-losses` |
 | [memory-holder-leaves](bugs/memory-holder-leaves.md) | mended | `tests/cases/memory-holder-leaves` |
-| [memory-holder-unsearched](bugs/memory-holder-unsearched.md) | open | `tests/cases/memory-holder-unsearched` |
-| [memory-reached-unseen](bugs/memory-reached-unseen.md) | open | `tests/cases/memory-reached-unseen` |
+| [memory-holder-unsearched](bugs/memory-holder-unsearched.md) | mended | `tests/cases/memory-holder-unsearched` |
+| [memory-reached-unseen](bugs/memory-reached-unseen.md) | mended | `tests/cases/memory-reached-unseen` |
 | [mergeable-hangs-move](bugs/mergeable-hangs-move.md) | mended | `tests/cases/mergeable-hangs-move` |
 | [metrics-miss-users](bugs/metrics-miss-users.md) | mended | `tests/cases/metrics-miss-users` |
+| [move-undoes-requeue](bugs/move-undoes-requeue.md) | open | `tests/cases/move-undoes-requeue` |
 | [moved-cuts-linger](bugs/moved-cuts-linger.md) | mended | `tests/cases/moved-cuts-linger` |
 | [moved-in-fifo-open](bugs/moved-in-fifo-open.md) | mended | `tests/cases/moved-in-fifo-open` |
 | [moved-loses-message](bugs/moved-loses-message.md) | mended | `tests/cases/moved-loses-message` |
@@ -154,61 +175,93 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [name-twice-after-restore](bugs/name-twice-after-restore.md) | open | `tests/cases/name-twice-after-restore` |
 | [needless-return-kills](bugs/needless-return-kills.md) | open | `tests/cases/needless-return-kills` |
 | [nested-site-defaults](bugs/nested-site-defaults.md) | mended | `tests/cases/nested-site-defaults` |
-| [nested-without-environment](bugs/nested-without-environment.md) | open | `tests/cases/nested-without-environment` |
+| [nested-without-environment](bugs/nested-without-environment.md) | mended | `tests/cases/nested-without-environment` |
 | [noexec-map-kills](bugs/noexec-map-kills.md) | mended | `tests/cases/noexec-map-kills` |
+| [old-address-taken](bugs/old-address-taken.md) | open | `tests/cases/old-address-taken` |
 | [one-use-handler-at-image](bugs/one-use-handler-at-image.md) | mended | `tests/cases/one-use-handler-at-image` |
 | [own-sigio-late](bugs/own-sigio-late.md) | mended | `tests/cases/own-sigio-late` |
 | [owner-without-daemon](bugs/owner-without-daemon.md) | mended | `tests/cases/owner-without-daemon` |
+| [paused-guest-gets-no-image](bugs/paused-guest-gets-no-image.md) | mended | `tests/cases/paused-guest-gets-no-image` |
+| [paused-link-seems-idle](bugs/paused-link-seems-idle.md) | mended | named in its file |
 | [pinned-by-sibling](bugs/pinned-by-sibling.md) | open | `tests/cases/pinned-by-sibling` |
 | [populated-map-changes](bugs/populated-map-changes.md) | mended | `tests/cases/populated-map-changes` |
 | [populated-map-kills](bugs/populated-map-kills.md) | mended | `tests/cases/populated-map-kills` |
 | [preload-lost-in-upgrade](bugs/preload-lost-in-upgrade.md) | mended | none; checked by hand |
+| [random-threads-differ](bugs/random-threads-differ.md) | open | none |
 | [random-under-timer](bugs/random-under-timer.md) | mended | `tests/cases/random-under-timer` |
 | [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
 | [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
+| [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
 | [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
 | [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
 | [reload-of-comment-fails](bugs/reload-of-comment-fails.md) | mended | `tests/cases/reload-of-comment-fails` |
 | [reload-wakes-guests](bugs/reload-wakes-guests.md) | mended | `tests/cases/reload-wakes-guests` |
-| [reload-while-disk-full](bugs/reload-while-disk-full.md) | open | `tests/cases/reload-while-disk-full` |
+| [reload-while-disk-full](bugs/reload-while-disk-full.md) | mended | `tests/cases/reload-while-disk-full` |
 | [removed-folder-lives](bugs/removed-folder-lives.md) | mended | `tests/programs/regressions/removed-folder-lives.c` |
 | [renamed-input-not-replayed](bugs/renamed-input-not-replayed.md) | mended | `tests/cases/renamed-input-not-replayed` |
 | [restore-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/restore-revives-token` |
 | [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
+| [return-to-filled-tmpfs](bugs/return-to-filled-tmpfs.md) | open | `tests/cases/return-to-filled-tmpfs` |
+| [return-to-full-tmpfs](bugs/return-to-full-tmpfs.md) | mended | `tests/cases/return-to-full-tmpfs` |
 | [revoke-hits-old-key](bugs/revoke-hits-old-key.md) | mended | `tests/cases/revoke-hits-old-key` |
+| [revoked-joins-in-vain](bugs/revoked-joins-in-vain.md) | mended | `tests/cases/revoked-joins-in-vain` |
 | [revoked-still-missed](bugs/revoked-still-missed.md) | mended | `tests/cases/revoked-still-missed` |
+| [revoked-witness](bugs/revoked-witness.md) | open | `tests/cases/revoked-witness` |
+| [rewound-after-log-grew](bugs/rewound-after-log-grew.md) | open | `tests/cases/rewound-after-log-grew` |
+| [rewound-after-many-stats](bugs/rewound-after-many-stats.md) | mended | `tests/cases/rewound-after-many-stats` |
 | [rewound-after-rename](bugs/rewound-after-rename.md) | mended | `tests/cases/rewound-after-rename` |
 | [rewound-after-seek](bugs/rewound-after-seek.md) | mended | `tests/cases/rewound-after-seek` |
+| [rewound-beside-growing-log](bugs/rewound-beside-growing-log.md) | mended | `tests/cases/rewound-beside-growing-log` |
+| [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |
+| [rewound-other-answer](bugs/rewound-other-answer.md) | open | `tests/cases/rewound-other-answer` |
+| [rewound-other-library](bugs/rewound-other-library.md) | mended | `tests/cases/rewound-other-library` |
 | [rewound-other-link](bugs/rewound-other-link.md) | mended | `tests/cases/rewound-other-link` |
 | [rewound-other-mapping](bugs/rewound-other-mapping.md) | mended | `tests/cases/rewound-other-mapping` |
-| [rewound-other-status](bugs/rewound-other-status.md) | open | `tests/cases/rewound-other-status` |
+| [rewound-other-status](bugs/rewound-other-status.md) | mended | `tests/cases/rewound-other-status` |
+| [rewound-own-rename](bugs/rewound-own-rename.md) | mended | `tests/cases/rewound-own-rename` |
 | [rewound-own-write](bugs/rewound-own-write.md) | mended | `tests/cases/rewound-own-write` |
 | [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
+| [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
 | [settings-misread](bugs/settings-misread.md) | mended | `tests/cases/settings-misread` |
 | [settings-out-of-reach](bugs/settings-out-of-reach.md) | mended | `tests/cases/settings-out-of-reach` |
 | [shared-advice-stays](bugs/shared-advice-stays.md) | mended | `tests/cases/shared-advice-stays` |
 | [shared-folder-loses-files](bugs/shared-folder-loses-files.md) | mended | `tests/cases/shared-folder-loses-files` |
 | [shared-pages-not-resident](bugs/shared-pages-not-resident.md) | open | `tests/cases/shared-pages-not-resident` |
 | [shared-sleep-ends-early](bugs/shared-sleep-ends-early.md) | mended | `tests/cases/shared-sleep-ends-early` |
+| [shutdown-asks-unreachable](bugs/shutdown-asks-unreachable.md) | mended | `tests/cases/shutdown-asks-unreachable` |
 | [shutdown-beside-cut](bugs/shutdown-beside-cut.md) | mended | `tests/cases/shutdown-beside-cut` |
+| [shutdown-beside-hung-server](bugs/shutdown-beside-hung-server.md) | mended | `tests/cases/shutdown-beside-hung-server` |
 | [shutdown-gives-up-early](bugs/shutdown-gives-up-early.md) | mended | `tests/cases/shutdown-gives-up-early` |
 | [shutdown-misses-room](bugs/shutdown-misses-room.md) | mended | `tests/cases/slow/shutdown-misses-room` |
+| [shutdown-of-growing-family](bugs/shutdown-of-growing-family.md) | open | `tests/cases/shutdown-of-growing-family` |
+| [shutdown-takes-last-image](bugs/shutdown-takes-last-image.md) | open | `tests/cases/shutdown-takes-last-image` |
 | [shutdown-without-home-daemon](bugs/shutdown-without-home-daemon.md) | mended | `tests/cases/shutdown-without-home-daemon` |
+| [shutdown-without-host-daemon](bugs/shutdown-without-host-daemon.md) | open | `tests/cases/shutdown-without-host-daemon` |
 | [shutdowns-together](bugs/shutdowns-together.md) | mended | `tests/cases/shutdowns-together` |
 | [site-read-only-wins](bugs/site-read-only-wins.md) | mended | `tests/cases/site-read-only-wins` |
+| [sparse-map-fills-tmpfs](bugs/sparse-map-fills-tmpfs.md) | mended | `tests/cases/sparse-map-fills-tmpfs` |
 | [stays-on-disk-without-daemon](bugs/stays-on-disk-without-daemon.md) | mended | `tests/cases/stays-on-disk-without-daemon` |
+| [stop-timer-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | mended | `tests/cases/stop-timer-undoes-requeue` |
+| [stuck-on-full-disk](bugs/stuck-on-full-disk.md) | mended | `tests/cases/stuck-on-full-disk` |
 | [thread-reads-uncounted](bugs/thread-reads-uncounted.md) | open | `tests/cases/thread-reads-uncounted` |
+| [too-many-threads-stall](bugs/too-many-threads-stall.md) | mended | `tests/cases/too-many-threads-stall` |
+| [topology-not-copied](bugs/topology-not-copied.md) | mended | `tests/cases/topology-not-copied` |
 | [unfinished-on-full-disk](bugs/unfinished-on-full-disk.md) | mended | `tests/cases/unfinished-on-full-disk` |
 | [unreachable-relay](bugs/unreachable-relay.md) | mended | `tests/cases/unreachable-relay` |
 | [unrewound-same-input](bugs/unrewound-same-input.md) | mended | `tests/cases/unrewound-same-input` |
+| [users-limits-overlap](bugs/users-limits-overlap.md) | mended | named in its file |
 | [vectored-write-in-pieces](bugs/vectored-write-in-pieces.md) | mended | `tests/cases/vectored-write-in-pieces` |
 | [vfork-first-outlives-term](bugs/vfork-first-outlives-term.md) | open | `tests/cases/vfork-first-outlives-term` |
 | [vfork-outruns-cpu-limit](bugs/vfork-outruns-cpu-limit.md) | mended | `tests/cases/vfork-outruns-cpu-limit` |
 | [vfork-parent-outlives-term](bugs/vfork-parent-outlives-term.md) | mended | `tests/cases/vfork-parent-outlives-term` |
+| [waiter-at-filter-stop](bugs/waiter-at-filter-stop.md) | mended | `tests/programs/regressions/waiter-at-filter-stop.c` |
+| [waiter-scope-unseen](bugs/waiter-scope-unseen.md) | mended | none |
 | [waiting-thread-gets-no-image](bugs/waiting-thread-gets-no-image.md) | open | `tests/cases/waiting-thread-gets-no-image` |
 | [waiting-thread-pins](bugs/waiting-thread-pins.md) | open | `tests/cases/waiting-thread-pins` |
 | [waiting-thread-stalls-job](bugs/waiting-thread-stalls-job.md) | mended | `tests/cases/waiting-thread-stalls-job` |
 | [wake-overtakes-signal](bugs/wake-overtakes-signal.md) | mended | `tests/cases/wake-overtakes-signal` |
+| [wide-job-writes](bugs/wide-job-writes.md) | mended | `tests/cases/wide-job-writes` |
+| [woken-home-leaves-bodies](bugs/woken-home-leaves-bodies.md) | mended | `tests/cases/woken-home-leaves-bodies` |
 | [writev-sends-changed-vector](bugs/writev-sends-changed-vector.md) | mended | `tests/cases/writev-sends-changed-vector` |
 
 ## Known before
@@ -217,10 +270,10 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K1 | Under `--recover`, a process with racing threads stood still, listed as recovering, 120 s after the last fault. Its fifth replay's host had been paused for 3.9 s | mended | `paused-replay-hangs` | [entry](outside-check.md) |
 | K2 | A replay under a flood of stops had not ended after 35 s; such a flood can also cost the recovery | open; no new attempt | none yet | [entry](bugs/stopped-replay.md) |
 | K3 | A racing process that cannot be rewound is replayed for up to many minutes before it ends | open; no new attempt | `printing-threads-lost` | [entry](cause-racing-threads.md) |
-| K4 | A wide joblib pool prints its result and never ends | open; no new attempt | `joblib-exit-hangs` | [entry](bugs/joblib-exit-hangs.md) |
+| K4 | A wide joblib pool prints its result and never ends | open; an attempt failed | `joblib-exit-hangs` | [entry](bugs/joblib-exit-hangs.md) |
 | K5 | A Python pool of 4,800 workers had not ended 250 s after its result. The likely cause is mended, and that size not tried again | open; no new attempt | none yet | [entry](bugs/wide-pool-exit.md) |
-| K6 | A held process that grows gets few turns or none, and whatever waits for it waits too | open; no new attempt | `largest-growers-wait` | [entry](bugs/large-growers-wait.md) |
-| K7 | A process that needs more than home grants is held for as long as siblings of over 64 MB compute | open; no new attempt | `full-beside-large-spinner` | [entry](bugs/full-beside-spinner.md) |
+| K6 | A held process that grows gets few turns or none, and whatever waits for it waits too | mended in part; the known issues have the rest | `largest-growers-wait` | [entry](bugs/large-growers-wait.md) |
+| K7 | A process that needs more than home grants is held for as long as siblings of over 64 MB compute | mended | `full-beside-large-spinner` | [entry](bugs/full-beside-spinner.md) |
 | K8 | A process that must come home for a call waits long if the siblings that fill home cannot leave | open; no new attempt | none yet | [entry](bugs/no-changing-places.md) |
 | K9 | On a full home a held process runs a handler only for a repeated signal, and acts on it only once released | open; no new attempt | none yet | [entry](bugs/slow-ctrl-c.md) |
 | K10 | Ctrl-C can hang a Python pool whose workers wait for its lock; a survivor takes its next semaphore a second late | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
@@ -229,12 +282,12 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K13 | A return home waits for a hung server for a page that the process has already changed | open; no new attempt | `hung-server-return` | [entry](bugs/hung-server-return.md) |
 | K14 | The keeper's read of `/proc/PID` waits for a lock that a process holds while its server hangs, and the whole job with it | open; no new attempt | none yet | [entry](bugs/look-memory-hangs.md) |
 | K15 | A snapshot's closes wait for a hung FUSE server, and so do the forks that are about to leave | open; no new attempt | none yet | [entry](families.md) |
-| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | open; no new attempt | none yet | [entry](bugs/stalled-home-disk.md) |
+| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | mended in part; the known issues have the rest | `hung-disk-link` | [entry](bugs/stalled-home-disk.md) |
 | K17 | A runner waits for its host's disk through a page fault | open; no new attempt | none yet | [entry](bugs/host-disk-stall.md) |
-| K18 | A hung disk under `/etc/roam` lets no job begin | open; no new attempt | `hung-identity-at-start` | [entry](daemon-limits.md) |
-| K19 | Under `--on` or `--shuffle` a new program waits 15 s if home's daemon is killed while it asks for room. So can a recovery | open; no new attempt | `start-waits-for-daemon` | [entry](outside-check.md) |
+| K18 | A hung disk under `/etc/roam` lets no job begin | mended | `hung-identity-at-start` | [entry](daemon-limits.md) |
+| K19 | Under `--on` or `--shuffle` a new program waits 15 s if home's daemon is killed while it asks for room. So can a recovery | mended | `start-waits-for-daemon` | [entry](outside-check.md) |
 | K20 | If every other node goes down at once, home takes that for its own outage and replays nothing for `outage_seconds` | open; no new attempt | `all-hosts-crash` | [entry](rejoining.md) |
-| K21 | While a crashed home stays down, its frozen bodies stay on hosts for 16 hours and delay an upgrade | open; no new attempt | none yet | [entry](rejoining.md) |
+| K21 | While a crashed home stays down, its frozen bodies stay on hosts for 16 hours and delay an upgrade | open; no new attempt | `crashed-home-leaves-bodies` | [entry](rejoining.md) |
 | K22 | On an overloaded host with some fifty jobs the daemon answers nothing for 10 s, and a move fails | open; no new attempt | none yet | [entry](bugs/cut-source-set-up.md) |
 | K23 | An owner who takes memory faster than the disk writes gets guests killed, on a host without swap | open; argued incurable | `fast-owner` | [entry](cause-owner-outruns-disk.md) |
 | K24 | A guest dies for any owner who fills a host whose disk is full, whose cache and state are on tmpfs, or whose overcommit is strict | open; no new attempt | `owner-beside-full-disk` | [entry](bugs/strict-overcommit.md) |
@@ -245,19 +298,19 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K29 | Memory that is filled inside a call (reads under 16 MB, `mlock`, `MADV_POPULATE_WRITE`, tmpfs) is not braked, and can fill home. Nor is any without BPF, after a set-uid program or with SIGCONT pending | open; no new attempt | `filled-inside-call` | [entry](cause-unbraked-growth.md) |
 | K30 | Three jobs that grow at once beside late keepers fill their home | open; no new attempt | none yet | [entry](cause-unbraked-growth.md) |
 | K31 | Jobs that have filled their home wait a minute for each other, and then the kernel may kill a process | open; no new attempt | none yet | [entry](bugs/packed-home-kills.md) |
-| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | open; no new attempt | `ordered-return-kills` | [entry](bugs/grown-in-return.md) |
-| K33 | A process whose call works only at home comes there whatever its size | open; no new attempt | `needed-home-too-small` | [entry](cause-signal-storm-away.md) |
+| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | mended in part; the known issues have the rest | `ordered-return-kills` | [entry](bugs/grown-in-return.md) |
+| K33 | A process whose call works only at home comes there whatever its size | mended in part; the known issues have the rest | `needed-home-too-small` | [entry](cause-signal-storm-away.md) |
 | K34 | A guest's stores and small reads fill home with shared memory unseen | open; no new attempt | `shared-reads-fill-home` | [entry](bugs/shared-growth-kills.md) |
 | K35 | Blocked writes of up to 2 MB, `sendmsg`, and writes to a terminal keep whole copies at home | open; no new attempt | `blocked-messages-fill-home` | [entry](bugs/blocked-writes-fill-home.md) |
 | K36 | The keeper's memory has no limit for a whole job: 64 MB for each process that is moved in a read | open; no new attempt | none yet | [entry](bugs/big-reads.md) |
 | K37 | A hard limit on memory that is lowered from outside ends a guest by SIGPWR, if root lacks `CAP_SYS_RESOURCE` | open; argued incurable | `limited-from-shell` | [entry](cause-limits-of-two-kernels.md) |
 | K38 | So does a hard limit on descriptors at or below a number that the host has just given | open; no new attempt | none yet | [entry](cause-opens-seen-from-outside.md) |
 | K39 | A guest can pass home's `max_map_count` or strict overcommit, and then cannot come back | open; no new attempt | none yet | [entry](cause-limits-of-two-kernels.md) |
-| K40 | A held process dies of a signal that it would natively have handled, if it needs over 100 ms of CPU time to set the handler, first sleeps or reads a pipe or a new file, or the signal is a real-time one | open; no new attempt | `held-sleeper-dies` | [entry](cause-debt-by-the-clock.md) |
-| K41 | A child's exit signal can end or stop its own job's keeper | open; no new attempt | none yet | [entry](bugs/exit-signal.md) |
-| K42 | When a node's address changes, the processes on it or away from it are lost | open; no new attempt | `address-change-kills` | [entry](desktops.md) |
-| K43 | A home that is suspended for over 10 minutes loses its guests, without `--recover` | open; no new attempt | none yet | [entry](desktops.md) |
-| K44 | Under `--recover` a starved runner digests a large call in one go, and could be taken for silent | open; no new attempt | none yet | [entry](cause-large-calls-copied-whole.md) |
+| K40 | A held process dies of a signal that it would natively have handled, if it needs over 100 ms of CPU time to set the handler, first sleeps or reads a pipe or a new file, or the signal is a real-time one | mended in part; the known issues have the rest | `held-sleeper-dies` | [entry](cause-debt-by-the-clock.md) |
+| K41 | A child's exit signal can end or stop its own job's keeper | mended | `exit-signal-kills` | [entry](bugs/exit-signal.md) |
+| K42 | When a node's address changes, the processes on it or away from it are lost | mended in part; the known issues have the rest | `address-change-kills` | [entry](desktops.md) |
+| K43 | A home that is suspended for over 10 minutes loses its guests, without `--recover` | mended in part; the known issues have the rest | `long-suspend` | [entry](desktops.md) |
+| K44 | Under `--recover` a starved runner digests a large call in one go, and could be taken for silent | mended | `large-digest` | [entry](cause-large-calls-copied-whole.md) |
 | K45 | A store from outside the job shows only once its writer has closed the file: on overlayfs, under `/usr`, without BPF, or in a large file on tmpfs | open; no new attempt | none: two tries on overlayfs did not show it | [entry](cause-changes-without-events.md) |
 | K46 | Changed pages outlive a truncation that has been undone, on a server or after an `mprotect` away | open; no new attempt | none yet | [entry](cause-changes-without-events.md) |
 | K47 | A library on a server that is rewritten in place shows old bytes for 250 ms more; so does data if the server takes over a second, or on FUSE without `allow_other` | open; no new attempt | none yet | [entry](cause-changes-without-events.md) |
@@ -272,7 +325,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K56 | A file system cannot be unmounted for 20 s after the last guest; watchers see the keeper's opens and reads | open; no new attempt | `cache-blocks-unmount` | [entry](file-cache.md) |
 | K57 | A direct read at a file's end does not fill the rest of its last block as natively | open; no new attempt | none yet | [entry](call-table.md) |
 | K58 | A threaded process that has just been held gets a queued signal, or its value, that was sent while it ignored that signal (P19) | mended | `held-gets-old-value` | [entry](outside-check.md) |
-| K59 | A held process runs and writes for up to 0.9 s of CPU time after a fatal signal, and can act on names, folders, `/proc`, shared memory or clocks that are newer (B6) | open; no new attempt | `held-writes-after-signal` | [entry](cause-news-while-catching-up.md) |
+| K59 | A held process runs and writes for up to 0.9 s of CPU time after a fatal signal, and can act on names, folders, `/proc`, shared memory or clocks that are newer (B6) | mended in part; the known issues have the rest | `held-writes-after-signal` | [entry](cause-news-while-catching-up.md) |
 | K60 | After a bare SIGCONT a closed descriptor is looked up again, a `recvmmsg` message is short, a registered timeout starts again, and a FUSE read or write is interrupted | open; no new attempt | `sigcont-shortens-message` | [entry](cause-bare-sigcont.md) |
 | K61 | A FUSE server hears of a bare SIGCONT during a close | open; argued incurable | none yet | [entry](cause-bare-sigcont.md) |
 | K62 | A FUSE server is told to give up a close, an `fsync` or a `mkdir`: at exit, in a thread's exec, or if mounted after the job began | open; no new attempt | none yet | [entry](bugs/interruptible-exec.md) |
@@ -281,14 +334,14 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K65 | An ignored but blocked signal never cuts another thread's call short, as natively it does | open; no new attempt | `blocked-ignored-cuts-nothing` | [entry](attacks-on-the-causes.md) |
 | K66 | A second signal for a shielded thread is discarded along with a stale ignored one | open; no new attempt | none yet | [entry](attacks-on-the-causes.md) |
 | K67 | A resumed timed wait borrows 64 bytes below the red zone | open; no new attempt | none yet | [entry](bugs/borrowed-stack.md) |
-| K68 | `SO_RCVTIMEO` and `VTIME` can last twice as long after a move; `epoll_wait` and `sigtimedwait` give no EINTR after a stop | open; no new attempt | `stop-without-eintr`, `timeout-doubled-by-move` | [entry](cause-vain-wakes.md) |
+| K68 | `SO_RCVTIMEO` and `VTIME` can last twice as long after a move; `epoll_wait` and `sigtimedwait` give no EINTR after a stop | mended in part; the known issues have the rest | `stop-without-eintr`, `timeout-doubled-by-move` | [entry](cause-vain-wakes.md) |
 | K69 | A job that has never been held or spread can see the state `t`; a sleeper can show `R` | open; no new attempt | `traced-state-shown` | [entry](cause-states-and-queues.md) |
 | K70 | An `EPOLLEXCLUSIVE` event wakes a second waiter during a move | open; no new attempt | none yet | [entry](cause-states-and-queues.md) |
 | K71 | A signal for one thread goes to the first: without BPF, by `sigqueue` to a stopped thread, or after a signalfd took one | open; no new attempt | none yet | [entry](cause-unseen-senders.md) |
 | K72 | Before Linux 6.13, without BPF, or once the first thread has exited, threads run on for 100 µs after a fatal signal | open; no new attempt | none yet | [entry](cause-unseen-senders.md) |
 | K73 | A guest takes a semaphore, or sees a store, before it handles an earlier SIGINT | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
-| K74 | A few writes that the keeper makes can follow another process's `kill` | open; no new attempt | `writes-after-kill` | [entry](direct-writes.md) |
-| K75 | A SIGCONT at the brake's page fault names the keeper as its sender, or is lost | open; no new attempt | none yet | [entry](cause-unbraked-growth.md) |
+| K74 | A few writes that the keeper makes can follow another process's `kill` | mended | `writes-after-kill` | [entry](direct-writes.md) |
+| K75 | A SIGCONT at the brake's page fault names the keeper as its sender, or is lost | mended | `brake-loses-sigcont` | [entry](cause-unbraked-growth.md) |
 | K76 | A guest that is larger than its home sees only two signals of a storm for each call or 20 ms | open; no new attempt | none yet | [entry](cause-signal-storm-away.md) |
 | K77 | A process that is killed for a hung server shows SIGKILL in `/proc/PID/stat`, a pidfd, a 32-bit wait, a later ring and to a subreaper, 4 s late | open; no new attempt | none yet | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
 | K78 | A pidfd is readable before a wait succeeds, for a parent inside the job | open; no new attempt | none yet | [entry](cause-zombies-through-the-tracer.md) |
@@ -306,7 +359,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K90 | During a replay `/proc/PID` shows the deputy's memory; on the disk, `maps` shows a file | open; no new attempt | none yet | [entry](recovery.md) |
 | K91 | Spare threads can get a process outside the job refused a fork | open; no new attempt | none yet | [entry](cause-roams-own-children.md) |
 | K92 | Work that a timer ends gets less far in a slowed replay | open; no new attempt | none yet | [entry](cause-unseen-wake.md) |
-| K93 | A rewinding does not notice a process that reached into its pipes through `/proc` | open; no new attempt | none yet | [entry](cause-racing-threads.md) |
+| K93 | A rewinding does not notice a process that reached into its pipes through `/proc` | mended in part; the known issues have the rest | `rewound-reached-pipe` | [entry](cause-racing-threads.md) |
 | K94 | A program that asks with a `cpu_set_t` finds 1,024 CPUs; `/proc/PID/fd` shows a memfd; a kept `status` shows the real affinity | open; no new attempt | `cpu-list-in-memory` | [entry](cause-cpu-lists-by-name.md) |
 | K95 | Open MPI fails about one replay in twenty that includes its start | open; no new attempt | `replay-lock-order` | [entry](bugs/replay-lock-order.md) |
 | K96 | Racing threads are lost if the host fails between an effect and the next image; Go rarely recovers after a child or a Unix socket | open; no new attempt | `printing-threads-lost` | [entry](cause-racing-threads.md) |
@@ -321,9 +374,9 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K105 | Through a pipe to `tee` a confined job can have the emulator type into the user's shell | open; argued incurable | `piped-question` | [entry](cause-relayed-terminal.md) |
 | K106 | Its modes outlast a stop by 20 ms; without `IUTF8` the byte 0x9a makes an 8-bit emulator answer | open; no new attempt | none yet | [entry](cause-relayed-terminal.md) |
 | K107 | A link that the user makes in a subfolder after the start can be reached under any name that the job chooses | open; no new attempt | `late-link-renamed` | [entry](cause-planted-links.md) |
-| K108 | It has the network and home's loopback, reads typed keys, and can lower its user's other processes' priority (S8) | open; no new attempt | `confined-renices` | [entry](confinement.md) |
+| K108 | It has the network and home's loopback, reads typed keys, and can lower its user's other processes' priority (S8) | mended in part; the known issues have the rest | `confined-renices` | [entry](confinement.md) |
 | K109 | Without `--confine`, root on any host acts as the user at home (stated, and the default) | the stated boundary of trust | none yet | [entry](security.md) |
-| K110 | A user's guests are lifted for up to 11.6 s, where 8 are promised | open; no new attempt | none yet | [entry](bugs/blocked-runner.md) |
+| K110 | A user's guests are lifted for up to 11.6 s, where 8 are promised | mended | named in [its file](bugs/two-rations-of-lifts.md) | [entry](bugs/blocked-runner.md) |
 | K111 | A guest that takes over the stub can refuse to stop, read all its job's cache in spite of Landlock, and map a sibling's file on the disk | open; no new attempt | none yet | [entry](security.md) |
 | K112 | Subordinate IDs from a directory server, and each of a person's accounts, have shares of their own | open; no new attempt | none yet | [entry](daemon-limits.md) |
 | K113 | A user can take the metrics' port, or a node's port of 1024 or more, while the unit is stopped | open; no new attempt | none yet | [entry](daemon-limits.md) |
@@ -341,7 +394,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K125 | A guest that leaves a busy owner gets almost no CPU time for handlers; one that uses `sigwait` is not sped up | open; no new attempt | none yet | [entry](prompt-signals.md) |
 | K126 | On a flooded link a guest may run nothing but handlers; under saturation signals took 22.7 s | open; no new attempt | none yet | [entry](long-checks.md) |
 | K127 | On a crowded home with a fraction of a core a move takes a minute to begin, and signals wait. Cause unknown | open; no new attempt | none yet |  |
-| K128 | A move to a host with a slow link is not called off: 18 of 240 simulated storms | open; no new attempt | `work_never_waits_behind_a_slow_move` | [entry](cause-stuck-moves.md) |
+| K128 | A move to a host with a slow link is not called off: 18 of 240 simulated storms | open; an attempt failed | `work_never_waits_behind_a_slow_move` | [entry](cause-stuck-moves.md) |
 | K129 | A job that appends 1,000 times a CPU second kept 25 cores of 500 machines. Cause unknown | open; no new attempt | none yet | [entry](night-on-machines.md) |
 | K130 | Newborns fill some hosts twice and leave others empty; a job's last processes stay on a slow host | open; no new attempt | none yet | [entry](five-hundred-cores.md) |
 | K131 | One home took 96 s to fill 1,000 nodes; a night on 300 broke promises 4 and 5. The machine was overloaded | open; no new attempt | none yet | [entry](earlier-benchmarks.md) |
@@ -350,11 +403,11 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K134 | A family that has been on the disk no longer fits, and takes turns; a spinner makes way after five minutes | open; no new attempt | `family-on-disk` | [entry](bugs/family-on-disk.md) |
 | K135 | Chatty workers are sent away, and the job is slower than at home alone | open; no new attempt | `callers-slower` | [entry](futile-guests.md) |
 | K136 | Processes that share memory (SQLite, `mpirun`) take 1.7 times as long once some leave | open; no new attempt | none yet | [entry](shared-memory.md) |
-| K137 | A process with more threads than any host has cores changes hosts every 20 s | open; no new attempt | `wide-process-wanders` | [entry](placement.md) |
+| K137 | A process with more threads than any host has cores changes hosts every 20 s | mended | `wide-process-wanders` | [entry](placement.md) |
 | K138 | An owner's memory was free only after 149 s, where the aim is 60 | open; no new attempt | none yet | [entry](night-on-machines.md) |
-| K139 | A body that home has given up can run for up to 10 s after its host's pause (B1) | open; no new attempt | `lost-body-runs-on` | [entry](leases.md) |
-| K140 | After home's suspend a host's clocks are up to a lease ahead (B8) | open; no new attempt | none yet | [entry](clock.md) |
-| K141 | A job passes `--max-cores` for a moment; a `manual` node ignores it | open; no new attempt | `manual-ignores-max-cores` | [entry](placement.md) |
+| K139 | A body that home has given up can run for up to 10 s after its host's pause (B1) | open; an attempt failed | `lost-body-runs-on` | [entry](leases.md) |
+| K140 | After home's suspend a host's clocks are up to a lease ahead (B8) | mended in part; the known issues have the rest | `clock-after-suspend` | [entry](clock.md) |
+| K141 | A job passes `--max-cores` for a moment; a `manual` node ignores it | mended in part; the known issues have the rest | `manual-ignores-max-cores` | [entry](placement.md) |
 | K142 | The list of unfinished processes trails by 2 s, by 30 s after a power cut, and while no daemon runs | open; no new attempt | `newest-not-listed` | [entry](unfinished-processes.md) |
 | K143 | After a power cut a job has no timeline and old counts | open; no new attempt | `power-cut-timeline` | [entry](bugs/power-cut-status.md) |
 | K144 | `roam why --job` sees one second and first threads only | open; no new attempt | none yet | [entry](what-limits-a-job.md) |

@@ -59,6 +59,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 ## One by one
 | bug | what it was |
 |---|---|
+| [address-change-kills](address-change-kills.md) | A change of address lost the processes on a node, or away from it |
 | [adopted-zombie-time](adopted-zombie-time.md) | A subreaper was not told of the time that an adopted zombie had spent away |
 | [advised-neighbours](advised-neighbours.md) | A move dropped advice, and `mremap` then failed |
 | [after-one-giant](after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
@@ -66,10 +67,12 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [aimed-signals](aimed-signals.md) | A signal for one thread went to the first |
 | [alarm-in-cut](alarm-in-cut.md) | A timed wait overtakes an alarm in a short cut |
 | [alarm-just-before-timeout](alarm-just-before-timeout.md) | A guest's timed futex wait can return before the handler of an alarm that was due just earlier |
+| [all-hosts-crash](all-hosts-crash.md) | When all other nodes crash, home waits as if it were cut off |
 | [answer-across-shared-edge](answer-across-shared-edge.md) | A buffer that ended in shared memory gave EFAULT |
 | [any-address-setting](any-address-setting.md) | A node with `address = "0.0.0.0"` got no work |
 | [asan-confined](asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
 | [asan-loses-output](asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
+| [atomic-beside-script](atomic-beside-script.md) | An instruction on shared memory gives a wrong value |
 | [attach-in-return](attach-in-return.md) | Pages on their way home landed in a System V segment |
 | [begun-on-full-disk](begun-on-full-disk.md) | A job that began on a full disk was never recorded |
 | [big-call-kills](big-call-kills.md) | A large write or read killed a guest on a host with little free memory |
@@ -84,7 +87,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [born-on-drained-host](born-on-drained-host.md) | New guests are born on a drained host |
 | [borrowed-for-receipt](borrowed-for-receipt.md) | A resumed `recvmmsg` or `recvmsg` borrows bytes below the stack |
 | [borrowed-stack](borrowed-stack.md) | A resumed call borrowed bytes below the stack |
+| [brake-loses-sigcont](brake-loses-sigcont.md) | A SIGCONT at the brake's page fault named the keeper as its sender, or was lost |
 | [brake-undoes-stop](brake-undoes-stop.md) | A growing process at home can lose a SIGSTOP that comes just after a SIGCONT |
+| [brief-job-between-daemons](brief-job-between-daemons.md) | A brief job that ended between two daemons was never logged |
 | [buffer-changed-in-read](buffer-changed-in-read.md) | A read that failed with EFAULT lost its bytes |
 | [buffer-lost-to-brk](buffer-lost-to-brk.md) | A guest's waiting read loses its bytes if another thread's `brk` takes its buffer away |
 | [busy-writers](busy-writers.md) | Threads that kept writing starved their younger siblings |
@@ -98,9 +103,11 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [cancelled-line](cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
 | [chains-never-start](chains-never-start.md) | Processes were held for ever while a script looked at their progress |
 | [child-signal-thread](child-signal-thread.md) | SIGCHLD went to an idle thread |
+| [clock-after-suspend](clock-after-suspend.md) | After home's suspend, a guest's readings were ahead of home's clock |
 | [clock-at-1970](clock-at-1970.md) | A clock at 1970 cut its node off |
 | [closed-as-read-wakes](closed-as-read-wakes.md) | A read takes another file's bytes if its descriptor is replaced as it wakes |
 | [closed-as-write-wakes](closed-as-write-wakes.md) | A small write went to another pipe if its descriptor was replaced as it woke |
+| [closed-folder-hides-link](closed-folder-hides-link.md) | A closed subfolder hides a link from the check of a confined job |
 | [closed-in-accept](closed-in-accept.md) | A resumed `accept` or `recvmsg` looks its descriptor up again |
 | [closed-in-read](closed-in-read.md) | A resumed read looked its descriptor up again |
 | [closed-in-write](closed-in-write.md) | A blocked write came up short if another thread closed its descriptor |
@@ -119,6 +126,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [confined-link-loop](confined-link-loop.md) | A link to itself kept every confined job from starting |
 | [confined-outsiders](confined-outsiders.md) | A confined job had a hold on its user's other processes |
 | [confined-plain-bytes](confined-plain-bytes.md) | A confined job's characters with the byte 0x9a are shown as `?` |
+| [confined-renices](confined-renices.md) | A confined job lowered the priority of its user's other processes |
+| [confined-root-large-file](confined-root-large-file.md) | Root's confined job reads a large file under `/etc` that has been made private |
 | [confined-root-size-limit](confined-root-size-limit.md) | Root's confined job died of SIGXFSZ under `ulimit -f` |
 | [confined-root-uncovers](confined-root-uncovers.md) | Root's confined job read new secrets under /etc |
 | [confined-type-ahead](confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
@@ -138,6 +147,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [cpus-without-cores](cpus-without-cores.md) | The CPUs that `--cpus` adds are in no core, so `lscpu` and a recent GNU parallel miss them |
 | [crash-floods-link](crash-floods-link.md) | A host's crash filled its home's link |
 | [crash-kills-spawned](crash-kills-spawned.md) | A crash killed a child that another thread was spawning |
+| [crashed-home-leaves-bodies](crashed-home-leaves-bodies.md) | A crashed home's frozen bodies stay on hosts for 16 hours |
 | [crossed-failed-frame](crossed-failed-frame.md) | The SIGSEGV for a frame without room was lost |
 | [crowded-arrival](crowded-arrival.md) | A guest was killed on its host while a sibling arrived |
 | [ctrl-c-behind-semaphore](ctrl-c-behind-semaphore.md) | A Ctrl-C can be overtaken by a post to a named semaphore |
@@ -160,6 +170,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [dropped-page-returns](dropped-page-returns.md) | A dropped page of a locked mapping came back |
 | [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
 | [empty-wait-writes](empty-wait-writes.md) | A wait that found no child changed its `rusage` |
+| [emulated-step-lost](emulated-step-lost.md) | A first single step that the runner carries out gives no SIGTRAP |
 | [end-between-daemons](end-between-daemons.md) | A job that ended between two daemons was in neither the log nor the metrics |
 | [ended-last-digit](ended-last-digit.md) | A job's `ended` changed when the daemon restarted |
 | [endless-cpu-timer](endless-cpu-timer.md) | A CPU timer that was set to the longest time expired at a move |
@@ -193,6 +204,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [fork-on-disk](fork-on-disk.md) | A guest on the disk stood still at a fork |
 | [forked-again](forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
 | [forks-beside-cut](forks-beside-cut.md) | Forked workers cannot move between hosts that are cut off from each other |
+| [full-beside-large-spinner](full-beside-large-spinner.md) | A process that filled its home was held beside a large sibling |
 | [full-beside-spinner](full-beside-spinner.md) | A process that filled its home was held for as long as a sibling computed |
 | [full-disk-host](full-disk-host.md) | A host that failed every move was chosen for ever |
 | [grant-overtakes-mapping](grant-overtakes-mapping.md) | A grant overtook a change to a mapped file |
@@ -200,13 +212,16 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [growers-wait](growers-wait.md) | Held processes that would grow got next to no turns |
 | [growing-sibling](growing-sibling.md) | A held program did not act on SIGTERM while another of its threads was growing |
 | [grown-in-return](grown-in-return.md) | A guest that had just grown overfilled its home when it returned |
+| [growth-beside-hung-daemon](growth-beside-hung-daemon.md) | A guest that grows while its host's daemon hangs is sent home and killed |
 | [growth-in-move](growth-in-move.md) | A process that grew during its move got a sibling killed |
+| [growth-without-daemon](growth-without-daemon.md) | A guest that grew on a host without a daemon was sent home and killed |
 | [guarded-signal-stack](guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](guests-arguments.md) | A host's users could read guests' command lines |
 | [half-stored](half-stored.md) | Half of a store that faulted reached a shared file |
 | [handler-after-ignored](handler-after-ignored.md) | An ignored signal can reach a handler that is set just after it was sent |
 | [handler-in-vdso](handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
 | [hashing-test](hashing-test.md) | A test of hashing keepers no longer made them hash |
+| [heir-reads-commands](heir-reads-commands.md) | The next holder of a name got the last one's command lines |
 | [held-cpu-timer](held-cpu-timer.md) | A process that had been held never handled its CPU timer's signal |
 | [held-dies-at-core-limit](held-dies-at-core-limit.md) | A held newborn died of a signal under --max-cores |
 | [held-dies-of-real-time](held-dies-of-real-time.md) | A held newborn dies of a real-time signal |
@@ -214,17 +229,21 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [held-gets-old-value](held-gets-old-value.md) | A held process got an old signal's value |
 | [held-outruns-kill](held-outruns-kill.md) | A held process with threads outran a fatal signal |
 | [held-parent-set-up](held-parent-set-up.md) | A test of held parents waited in vain for parents to be held |
+| [held-sleeper-dies](held-sleeper-dies.md) | A held process died of a signal that came seconds after its birth |
 | [held-state-lock](held-state-lock.md) | Any user could keep the daemon from starting |
 | [held-takes-other-code](held-takes-other-code.md) | A held process takes a kill as SI_QUEUE |
 | [held-with-filter](held-with-filter.md) | A program's own seccomp filter killed it when it was held |
+| [holders-without-daemon](holders-without-daemon.md) | A replay gave up while the holders of its image had no daemons |
 | [home-filled-at-once](home-filled-at-once.md) | Processes that fill their home at one instant were killed |
 | [host-disk-stall](host-disk-stall.md) | A stalled disk on a healthy host cost a job all its guests there |
 | [hung-child-ring](hung-child-ring.md) | A parent that waits through an io_uring is told of SIGKILL |
+| [hung-disk-link](hung-disk-link.md) | A symbolic link on a hung disk stopped a whole job |
 | [hung-disk-loss](hung-disk-loss.md) | A loss during a read from a stalled disk was SIGKILL |
 | [hung-disk-signal](hung-disk-signal.md) | A fatal signal waited for a hung local disk |
 | [hung-first-process](hung-first-process.md) | A job's first process gets the wrong status if it is killed while a file server hangs |
 | [hung-identity](hung-identity.md) | A stall of a host's `/etc/roam` cost its guests their lives |
 | [hung-identity-at-home](hung-identity-at-home.md) | A stall of home's `/etc/roam` froze its jobs |
+| [hung-identity-at-start](hung-identity-at-start.md) | A hung disk under /etc/roam let no job begin |
 | [hung-server-job](hung-server-job.md) | One process that waited for a hung server stalled its whole job |
 | [hung-server-loss](hung-server-loss.md) | A lost process hung for as long as a file server did |
 | [hung-server-return](hung-server-return.md) | A return home waits for a hung file server |
@@ -248,6 +267,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [interruptible-server](interruptible-server.md) | A move or an ignored signal made a FUSE server give a write or a close up |
 | [joblib-exit-hangs](joblib-exit-hangs.md) | A joblib script did not end if some of its workers had been held |
 | [jobs-fill-home](jobs-fill-home.md) | Jobs that filled their home together were killed |
+| [join-loses-answer](join-loses-answer.md) | A cut during `roam join` spent the token and the name |
 | [joined-threads-unrecovered](joined-threads-unrecovered.md) | A replay differed in a thread's exit |
 | [jumps-fill-home](jumps-fill-home.md) | A handler that left by `siglongjmp` let a held process fill its home |
 | [keeper-descriptors](keeper-descriptors.md) | A keeper without descriptors dropped calls |
@@ -256,6 +276,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [kept-input-refuses-lease](kept-input-refuses-lease.md) | A lease was refused under `--recover` |
 | [kept-on-server](kept-on-server.md) | A folder on a file server could not be removed |
 | [kept-stat-file](kept-stat-file.md) | A reader that kept `/proc/PID/stat` open, and a zombie's other files, lacked the time away |
+| [kill-after-upgrade](kill-after-upgrade.md) | `roam kill` could not end a job from before an upgrade |
 | [kill-behind-stop](kill-behind-stop.md) | `roam kill` leaves a job stopped if its stop was still under way |
 | [kill-hits-later-child](kill-hits-later-child.md) | `roam kill` signals children that are born seconds later |
 | [kill-misses-child](kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
@@ -271,40 +292,54 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [label-size](label-size.md) | Asking one security module for a label's size failed away |
 | [lagging-logged-time](lagging-logged-time.md) | Under `--recover`, `time()` still turned to the next second 20 ms late |
 | [lagging-time](lagging-time.md) | `time()` turned to the next second 20 ms late |
+| [large-digest](large-digest.md) | A starved runner took a large call's digest without renewing its lease |
 | [large-growers-wait](large-growers-wait.md) | Held processes that would together fill their home get next to no turns |
+| [largest-growers-wait](largest-growers-wait.md) | Held processes waited although their home had room for all of them |
 | [last-memory-hang](last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](late-child-handler.md) | A threaded parent never got its SIGCHLD |
+| [late-child-survives](late-child-survives.md) | A child is born after its threaded parent's kill, and runs on |
 | [late-growth](late-growth.md) | A guest that grew fast was killed |
 | [late-sample-kills](late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [late-unblocked-signal](late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
+| [later-signal-wins](later-signal-wins.md) | A signal that closely followed a fatal one took its place |
 | [leaps-fill-home](leaps-fill-home.md) | A handler that leaves by a jump without a call lets a held process fill its home |
 | [lent-file-stale](lent-file-stale.md) | A guest read old bytes of a lent file |
+| [lent-page-left-behind](lent-page-left-behind.md) | A page that is lent to a pipe stays behind in a move |
 | [lent-pidfd-wait](lent-pidfd-wait.md) | `waitpid` can find nothing after a pidfd from another process was readable |
 | [limited-deferred-map](limited-deferred-map.md) | `ulimit -d` killed a guest that mapped files |
 | [limited-from-outside](limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
 | [limited-from-shell](limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
 | [lingering-socket](lingering-socket.md) | A socket that lingered stalled its whole job |
+| [link-awaits-top-link](link-awaits-top-link.md) | A confined job's link leads out once its user has made the link that it names |
 | [loan-sets-atime](loan-sets-atime.md) | A loan set the time of last access |
 | [locked-memory-kills](locked-memory-kills.md) | Locked memory above its limit could not come home |
+| [locked-zeros-not-resident](locked-zeros-not-resident.md) | Locked pages of zeros are not resident after a move |
 | [log-unwritten](log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-job-status](long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
 | [long-losses-forgotten](long-losses-forgotten.md) | Losses with long commands dropped out of the list |
 | [long-options](long-options.md) | Very long options hung `roam run`, or left files behind |
 | [long-reason](long-reason.md) | A host's reason had no limit at home |
+| [long-suspend](long-suspend.md) | A home that was suspended for over ten minutes lost its guests |
 | [look-memory-hangs](look-memory-hangs.md) | The memory that is kept for waking parents could hang a job that fits |
 | [loopback-scan](loopback-scan.md) | A home could learn what listens on a host's loopback |
 | [loss-hidden-by-reload](loss-hidden-by-reload.md) | A reload on a full disk hides the losses of a running job |
+| [loss-told-in-output](loss-told-in-output.md) | Word of a loss lands in the job's output |
 | [losses-left-out](losses-left-out.md) | `roam events --lost` left losses out without a word |
 | [losses-on-full-disk](losses-on-full-disk.md) | A job that ends on a full disk never records its last losses |
+| [lost-body-runs-on](lost-body-runs-on.md) | A body that home had given up ran on after its host's pause |
 | [lost-breakpoint](lost-breakpoint.md) | A breakpoint instruction raised no SIGTRAP |
 | [lost-command](lost-command.md) | The command on record for a lost process gave another answer |
 | [lost-command-altered](lost-command-altered.md) | The command for a lost process ran on other input |
 | [lost-fork-reruns-job](lost-fork-reruns-job.md) | The command on record for a lost fork ran its whole job again |
 | [low-water-cut-short](low-water-cut-short.md) | A move or an ignored signal cut a read below its low-water mark |
 | [low-water-recvmsg](low-water-recvmsg.md) | A move or an ignored signal can end a `recvmsg` with fewer bytes than its socket's `SO_RCVLOWAT` |
+| [low-water-through-stop](low-water-through-stop.md) | A `recvmsg` below its low-water mark waits on after a stop |
 | [machine-preloads-thread](machine-preloads-thread.md) | A thread from `/etc/ld.so.preload` makes `roam run` refuse |
 | [main-thread-signal](main-thread-signal.md) | A process's signal went to another thread than Linux would have chosen |
+| [manual-ignores-max-cores](manual-ignores-max-cores.md) | A manual node ignored `--max-cores` |
+| [manual-short-tasks-pass-limit](manual-short-tasks-pass-limit.md) | Short tasks pass `--max-cores` on a manual node |
+| [many-losses](many-losses.md) | The oldest losses dropped out of `roam events --lost` |
 | [many-stat-files](many-stat-files.md) | A monitor used up its room for seccomp filters |
 | [many-windows](many-windows.md) | A keeper's marks in a mapped file had no limit |
 | [mapped-both-ways](mapped-both-ways.md) | A private mapping missed stores through a shared one |
@@ -321,6 +356,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [mixed-read-buffer](mixed-read-buffer.md) | A read into a mostly shared buffer was held for memory that it did not need |
 | [move-before-verdict](move-before-verdict.md) | A process moved to a host just before that was declared lost |
 | [move-drives-terminal](move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
+| [move-undoes-requeue](move-undoes-requeue.md) | A move undoes a futex requeue |
 | [moved-cuts-linger](moved-cuts-linger.md) | A move ends a lingering close |
 | [moved-in-fifo-open](moved-in-fifo-open.md) | A move hides a process that waits to open a named pipe |
 | [moved-loses-message](moved-loses-message.md) | A move takes a receiver out of its message queue |
@@ -332,6 +368,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [name-twice-after-restore](name-twice-after-restore.md) | A restored first machine can give out the name of a member that is off |
 | [named-threads-forgotten](named-threads-forgotten.md) | Signals went to wrong threads once the table of names had been full |
 | [narrow-host-idle](narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
+| [needed-home-too-small](needed-home-too-small.md) | A guest that was larger than its home came there for a call |
 | [needless-return-kills](needless-return-kills.md) | New reasons to come home kill a large guest |
 | [nested-confine](nested-confine.md) | Confinement or a list of hosts was dropped without a word |
 | [nested-on-home](nested-on-home.md) | `--on home` was refused inside a job that had it |
@@ -345,8 +382,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [noexec-map-kills](noexec-map-kills.md) | `mprotect` on a `noexec` mount stranded a guest |
 | [nonblocking-open](nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
 | [numa-policy-lost](numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
+| [old-address-taken](old-address-taken.md) | A guest is lost if another machine gets its node's old address |
 | [one-use-handler-at-image](one-use-handler-at-image.md) | A handler for one use killed its process at an image |
 | [one-use-handler-in-outage](one-use-handler-in-outage.md) | A handler for one use killed a process that could not run |
+| [ordered-return-kills](ordered-return-kills.md) | `roam move PID home` overfilled home |
 | [orphan-cpu-time](orphan-cpu-time.md) | A subreaper was not told of the time that its orphans had spent away |
 | [orphan-starts-late](orphan-starts-late.md) | At home, the child of a parent that is killed in its fork starts late |
 | [orphan-writes-memory](orphan-writes-memory.md) | An orphan's write to an inherited /proc/PID/mem was lost |
@@ -369,6 +408,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [passed-stat-file](passed-stat-file.md) | A reader that got `/proc/PID/stat` over a socket was not shown the time away |
 | [patched-code](patched-code.md) | A program crashed after it had copied or dropped patched code |
 | [pause-loses-call](pause-loses-call.md) | A stop of a runner lost a guest's call |
+| [paused-guest-gets-no-image](paused-guest-gets-no-image.md) | A paused guest got no new image when its holders went |
+| [paused-link-seems-idle](paused-link-seems-idle.md) | A pause of home ends a link that is in use |
 | [paused-replay-hangs](paused-replay-hangs.md) | A stalled replay hung for good after a pause of its host |
 | [paused-runner-test](paused-runner-test.md) | A test of a paused host failed once |
 | [pidfd-waitpid](pidfd-waitpid.md) | `waitpid` found nothing although the child's pidfd was readable |
@@ -388,6 +429,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [queued-in-crowd](queued-in-crowd.md) | Queued signals back up on crowded nodes |
 | [quit-in-outage](quit-in-outage.md) | SIGQUIT did not end a process during an outage |
 | [random-into-stale](random-into-stale.md) | `getrandom` came up short at the edge of a stale mapping |
+| [random-threads-differ](random-threads-differ.md) | A transcript of `random_threads` differed once at home |
 | [random-under-timer](random-under-timer.md) | A long getrandom never ends under a timer |
 | [reached-in-outage](reached-in-outage.md) | In an outage, process_vm_readv was made on the deputy |
 | [read-into-mapping](read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
@@ -396,6 +438,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [read-only-second-link](read-only-second-link.md) | A job could replace the second link on a read-only path |
 | [read-over-own-vectors](read-over-own-vectors.md) | A `readv` over its own vectors went wrong |
 | [read-past-count](read-past-count.md) | A read changed its buffer past its count |
+| [read-past-mapped-end](read-past-mapped-end.md) | A read into a mapping that reaches past its file loses bytes |
 | [recalled-grower](recalled-grower.md) | A parent that had just grown was frozen for its whole return |
 | [recalled-large-writer](recalled-large-writer.md) | A parent that has written much of a stale mapping sees a lost child late |
 | [recalled-parent](recalled-parent.md) | A large parent that had to come home saw its lost child late |
@@ -466,22 +509,35 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [restored-under-daemon](restored-under-daemon.md) | A charter that is rolled back under a running daemon stays so |
 | [resumed-receipt-header](resumed-receipt-header.md) | A `recvmsg` that was cut in two left a part of its header wrong |
 | [return-at-limit](return-at-limit.md) | A process at its `ulimit -v` could not come home |
+| [return-to-filled-tmpfs](return-to-filled-tmpfs.md) | A guest cannot come home to a roomy tmpfs that has filled |
+| [return-to-full-tmpfs](return-to-full-tmpfs.md) | A return fails for good if a mapped file is sparse and its tmpfs is full |
 | [return-waits-in-vain](return-waits-in-vain.md) | A return waited for ever for jobs that could make no room |
 | [revoke-by-old-authority](revoke-by-old-authority.md) | `roam revoke` succeeded on the first machine of an earlier cluster |
 | [revoke-hits-old-key](revoke-hits-old-key.md) | After a restore, `roam revoke` revokes a key that is revoked already |
 | [revoked-after-restore](revoked-after-restore.md) | A revocation after a restore shut nobody out |
 | [revoked-beside-full-disk](revoked-beside-full-disk.md) | A home with a full disk went on making a revoked host's calls |
+| [revoked-joins-in-vain](revoked-joins-in-vain.md) | `roam join` succeeded on a revoked machine |
 | [revoked-still-missed](revoked-still-missed.md) | `roam jobs --cluster` named a revoked node for good |
+| [revoked-witness](revoked-witness.md) | A restore loses a revocation whose only witness is then revoked |
+| [rewound-after-log-grew](rewound-after-log-grew.md) | A rewound process ends by SIGPWR if a file that it has only tested for with `stat` has changed its length between that test and the rewinding |
+| [rewound-after-many-stats](rewound-after-many-stats.md) | A process that had called `stat` on 5,000 files was not rewound |
 | [rewound-after-rename](rewound-after-rename.md) | A rewound process read a newer input after renaming another file |
 | [rewound-after-seek](rewound-after-seek.md) | A rewound process read newer bytes after a seek |
+| [rewound-beside-growing-log](rewound-beside-growing-log.md) | A rewound process ended because a log that it tested for had grown |
 | [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
+| [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |
+| [rewound-other-answer](rewound-other-answer.md) | A rewound process can get a newer answer on whether a file exists, on its times, or from `fstat`. Once it has stored to shared memory or is at home, it can also load another's newer store, or a rewrite that lengthens the file, through a mapping that it may write |
 | [rewound-other-input](rewound-other-input.md) | A rewound process read a newer input |
+| [rewound-other-library](rewound-other-library.md) | A rewound process went on with a rewritten library |
 | [rewound-other-link](rewound-other-link.md) | A rewound process follows a changed link to another input |
 | [rewound-other-mapping](rewound-other-mapping.md) | A rewound process gets newer bytes through a mapping |
 | [rewound-other-status](rewound-other-status.md) | A rewound process gets a newer status, or newer bytes in a writable mapping |
+| [rewound-own-rename](rewound-own-rename.md) | A rewound process ends by its own rename through a link |
 | [rewound-own-write](rewound-own-write.md) | A rewound process is ended by its own write |
 | [rewound-past-watcher](rewound-past-watcher.md) | A process was rewound past reads that its parent had seen |
+| [rewound-reached-pipe](rewound-reached-pipe.md) | A rewinding dropped bytes that another had written into its pipe |
 | [rewound-read-again](rewound-read-again.md) | A rewound process is ended for bytes that it has read again |
+| [rewound-stored-file-grows](rewound-stored-file-grows.md) | A rewound process ended at an append to a file that it had stored to |
 | [rewritten-input](rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-negative-timeout](ring-negative-timeout.md) | A wait for an io_uring never ended, if a part of its timeout was negative |
 | [ring-read-time](ring-read-time.md) | A read through an io_uring lacks the CPU time used away |
@@ -501,12 +557,17 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [shared-sleep-ends-early](shared-sleep-ends-early.md) | A sleep gets an earlier call's deadline |
 | [short-name-buffer](short-name-buffer.md) | A move lost a process whose buffer was too short for a sender's name |
 | [shut-down-in-write](shut-down-in-write.md) | A resumed write to a Unix socket missed its end |
+| [shutdown-asks-unreachable](shutdown-asks-unreachable.md) | A shutdown spent its time on nodes that home could not reach |
 | [shutdown-beside-cut](shutdown-beside-cut.md) | A shutdown lost guests whose host could not reach another host |
+| [shutdown-beside-hung-server](shutdown-beside-hung-server.md) | A shutdown lost a guest that waited for a stalled file server |
 | [shutdown-from-disk](shutdown-from-disk.md) | A shutdown stopped waiting for a guest that was on its way |
 | [shutdown-gives-up-early](shutdown-gives-up-early.md) | A shutdown gives up a large guest sooner than it did |
 | [shutdown-in-arrival](shutdown-in-arrival.md) | A process went on moving to a host that was shutting down |
 | [shutdown-misses-room](shutdown-misses-room.md) | Guests did not find the few nodes with room before a shutdown |
+| [shutdown-of-growing-family](shutdown-of-growing-family.md) | A family outgrows an equal host as it leaves for a shutdown |
+| [shutdown-takes-last-image](shutdown-takes-last-image.md) | A clean shutdown takes the last image of a process that is being replayed |
 | [shutdown-without-home-daemon](shutdown-without-home-daemon.md) | A shutdown lost the guests of a home without a daemon |
+| [shutdown-without-host-daemon](shutdown-without-host-daemon.md) | A shutdown loses the guests of a host that has no daemon |
 | [shutdowns-together](shutdowns-together.md) | Hosts that were switched off together lost guests |
 | [sibling-left-behind](sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
@@ -530,6 +591,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [small-pieces-fill-home](small-pieces-fill-home.md) | Workers that filled their home in small arrays were killed |
 | [spare-at-limit](spare-at-limit.md) | Spare threads used up a limit on processes |
 | [spare-counted](spare-counted.md) | A guest could notice its spare thread |
+| [sparse-map-fills-tmpfs](sparse-map-fills-tmpfs.md) | A private mapping of a sparse file fills its tmpfs |
 | [spliced-to-terminal](spliced-to-terminal.md) | A `splice` or `sendfile` into a device came up short |
 | [split-record](split-record.md) | An ignored signal that another thread took split a terminal's record |
 | [stale-cpu-listing](stale-cpu-listing.md) | Fair shares looked unfair in `roam jobs` |
@@ -538,6 +600,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stale-on-the-way](stale-on-the-way.md) | `MADV_POPULATE_READ` failed during a return |
 | [stalled-home-disk](stalled-home-disk.md) | A stalled disk at home could stop a whole job |
 | [stalled-pool](stalled-pool.md) | A pool of 600 workers stood still on idle nodes |
+| [start-waits-for-daemon](start-waits-for-daemon.md) | A request for room died with the daemon that had it |
 | [starved-by-owner](starved-by-owner.md) | A guest stayed with its host's busy owner while its home was busy too |
 | [starved-calls](starved-calls.md) | A runner with a small part of the CPU never took up a call again |
 | [starved-cpu-timer](starved-cpu-timer.md) | A CPU timer hardly ever expired under `--shuffle 0` |
@@ -551,6 +614,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [still-stored-from-outside](still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
 | [stolen-keyboard](stolen-keyboard.md) | A confined job could take the keyboard from the rest of its pipeline |
 | [stop-seen-early](stop-seen-early.md) | A process ran on after its parent had seen it stop |
+| [stop-timer-undoes-requeue](stop-timer-undoes-requeue.md) | The stop timer undoes a futex requeue |
+| [stop-without-eintr](stop-without-eintr.md) | `epoll_wait` and `sigtimedwait` gave no EINTR after a stop |
 | [stopped-daemon-kills](stopped-daemon-kills.md) | No guest could come home from a host without its daemon |
 | [stopped-replay](stopped-replay.md) | A replay computed on after its parent had seen it stop |
 | [stopped-write-doubled](stopped-write-doubled.md) | A part of a write was made twice |
@@ -559,6 +624,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [strict-seccomp](strict-seccomp.md) | Seccomp's strict mode could not be entered |
 | [strict-threads](strict-threads.md) | Only one thread of a process could enter seccomp's strict mode |
 | [stuck-guest](stuck-guest.md) | A guest could take the owner's CPU time |
+| [stuck-on-full-disk](stuck-on-full-disk.md) | A guest could not come back from a full disk |
 | [suspend-awaiting-upgrade](suspend-awaiting-upgrade.md) | A suspend left a node draining while its upgrade from 0.1.0 was awaited |
 | [suspend-in-large-write](suspend-in-large-write.md) | A suspend of 30 s killed guests that were writing |
 | [swapped-descriptor](swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
@@ -575,12 +641,15 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [timer-id-as-sender](timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
 | [timer-runs-ahead](timer-runs-ahead.md) | On a host a CPU timer ran ahead of the CPU clock, and over moves it fell behind |
 | [tiny-stack](tiny-stack.md) | A patched call wrote below a very small stack |
+| [too-many-threads-stall](too-many-threads-stall.md) | A process with too many threads was stopped again and again |
+| [topology-not-copied](topology-not-copied.md) | Under `--cpus`, `cp` refuses a topology file and `lscpu` adds a socket |
 | [trap-like-exit](trap-like-exit.md) | A queued SIGTRAP passed for an exit |
 | [trickling-terminal](trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](truncated-map.md) | A process could not come home to a file that had shrunk |
 | [trusted-allocation-kills](trusted-allocation-kills.md) | An allocation that did not fit ran on trust, although it only had to wait |
 | [twin-files](twin-files.md) | Home served a file from its overwritten twin |
 | [twin-snapshots](twin-snapshots.md) | A fork was not recovered after a twin of its snapshot had gone |
+| [two-rations-of-lifts](two-rations-of-lifts.md) | Guests were lifted for up to 16 s, where 8 are promised |
 | [two-slow-neighbours](two-slow-neighbours.md) | Two hosts with slow links delayed a third's large calls |
 | [typed-after-prompt](typed-after-prompt.md) | A confined job read what was typed after it had ended |
 | [unequal-shares](unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
@@ -597,6 +666,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [unwaited-cpu-time](unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |
 | [unwatched-calls](unwatched-calls.md) | An ignored signal cut short the transfers that no filter showed |
 | [unwoken-futex](unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
+| [users-limits-overlap](users-limits-overlap.md) | Users who fill a host get another user's guest killed |
 | [valgrind-killed](valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [vectored-read-kills](vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
 | [vectored-write-in-pieces](vectored-write-in-pieces.md) | The rest of a moved `writev` goes buffer by buffer |
@@ -605,18 +675,24 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [vfork-orphan-lost](vfork-orphan-lost.md) | An orphan of `vfork` is not recovered |
 | [vfork-outruns-cpu-limit](vfork-outruns-cpu-limit.md) | A vfork child on a host has no limit on CPU time |
 | [vfork-parent-outlives-term](vfork-parent-outlives-term.md) | The parent of a `vfork` outlives a fatal signal until its child goes on |
+| [waiter-at-filter-stop](waiter-at-filter-stop.md) | A semaphore's waiter is lost just after a move |
+| [waiter-scope-unseen](waiter-scope-unseen.md) | A waiter could take a private semaphore for a shared one |
 | [waiting-mapper](waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waiting-thread-gets-no-image](waiting-thread-gets-no-image.md) | A waiting thread stops all later images |
 | [waiting-thread-pins](waiting-thread-pins.md) | A waiting thread keeps a computing process at home |
 | [waiting-thread-stalls-job](waiting-thread-stalls-job.md) | Growing workers with a waiting thread stand still |
 | [waits-for-home](waits-for-home.md) | A process waited for good to come home for a call |
 | [wake-overtakes-signal](wake-overtakes-signal.md) | A wake-up overtakes pthread_kill on a host |
+| [wide-job-writes](wide-job-writes.md) | Each write at home stopped in a wide job |
 | [wide-pool-exit](wide-pool-exit.md) | The keeper of a wide pool served nothing for minutes when the job first spread |
+| [wide-process-wanders](wide-process-wanders.md) | A process with many threads changed hosts every 20 s |
 | [widely-regrown-map](widely-regrown-map.md) | Changed pages of a large private mapping outlived a truncation |
+| [woken-home-leaves-bodies](woken-home-leaves-bodies.md) | A home that has woken still says that it may sleep |
 | [woken-parents-fill-home](woken-parents-fill-home.md) | Parents that were woken for lost children overfilled their home |
 | [workers-go-back-and-forth](workers-go-back-and-forth.md) | Workers that run commands went back and forth |
 | [workers-with-commands](workers-with-commands.md) | Workers that run commands were not seen to lack a core |
 | [write-under-timer](write-under-timer.md) | A large write under a timer never returned |
+| [writes-after-kill](writes-after-kill.md) | A few of a guest's small writes were made after another process's `kill` had returned |
 | [writev-sends-changed-vector](writev-sends-changed-vector.md) | A resumed writev writes its changed vector as data |
 | [written-in-outage](written-in-outage.md) | In an outage, process_vm_writev returned and was lost |
 | [written-memfd](written-memfd.md) | A private mapping of a memfd missed later writes |
