@@ -33,7 +33,7 @@ By joblib's code, 24 messages through three places use up seven tries even if ev
 All three had tried to speed up the late workers. But 22 starts on one core take 12 s however they are arranged, and the two workers that hosts had taken did all the work in 3 s. It is the early ones that have to wait.
 
 A process that execs with four or more pipes beyond its standard streams is taken for a pool's worker (`sched/src/job/pools.rs`). None of a pool leaves home before all have started, and until then they have turns side by side without rests.
-That ends when none is loading any more and one computes, when home runs short of memory, or after 25 s, for the promise of 30 s. It is not done for pools of up to four more workers than home has cores, or over 32 for each.
+That ends when none is loading any more and one computes, when [one ends](renewed-pool-stays-home.md), when home runs short of memory, or after 25 s, for the promise of 30 s. It is not done for pools of up to four more workers than home has cores, or over 32 for each.
 
 It passed all three runs on cores that were only partly busy. Beside a compiler, with native runs of 25 and 34 s, both hung.
 

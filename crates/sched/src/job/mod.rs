@@ -221,7 +221,7 @@ impl Scheduler {
         let parent = self.table.get(pid).and_then(|process| self.table.get(process.parent?));
         let most = turns::most_side_by_side(self.slots_for_turns());
         if self.mode.spreads() && parent.is_some_and(|parent| parent.children <= most) {
-            self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.joined_pool = Some(now));
+            pools::join(now, &mut self.table, pid);
         }
     }
 
@@ -231,6 +231,7 @@ impl Scheduler {
 
     pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
         self.mark(pid);
+        pools::note_end(&mut self.table, pid);
         let known_lengths = self.table.lengths().count;
         if let Some(process) = self.table.ended(now, pid, cpu).filter(|process| process.role == Role::Worker) {
             if let Some(site) = self.sites.get(&process.place).filter(|_| self.table.lengths().count > known_lengths) {

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use roam_protocol::Pid;
+
 use super::process::Process;
 use super::site::Site;
 use super::table::{HOME_SLACK, Table};
@@ -16,6 +18,33 @@ use super::turns;
 const LONGEST_START: Duration = Duration::from_secs(25);
 /// A pool that has had no new worker for this long is complete.
 const COMPLETE: Duration = Duration::from_secs(1);
+
+/// What is known of the pool that a process works in.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pool {
+    Intact,
+    /// One of its workers has ended, so its work is under way. If it replaces them, there may always be one that is starting.
+    Renewed,
+}
+
+/// A new worker starts in step with the others, unless it replaces one.
+pub(super) fn join(now: Duration, table: &mut Table, pid: Pid) {
+    let Some(key) = table.get(pid).map(|worker| (worker.parent, worker.kind)) else { return };
+    let replaces = table.processes.values().any(|it| it.pool == Some(Pool::Renewed) && (it.parent, it.kind) == key);
+    if let Some((worker, _)) = table.get_mut(pid) {
+        worker.pool = Some(if replaces { Pool::Renewed } else { Pool::Intact });
+        worker.joined_pool = (!replaces).then_some(now);
+    }
+}
+
+/// The first worker of a pool that ends lets the others leave.
+pub(super) fn note_end(table: &mut Table, pid: Pid) {
+    let ended = table.get(pid).filter(|process| process.pool == Some(Pool::Intact));
+    let Some(key) = ended.map(|worker| (worker.parent, worker.kind)) else { return };
+    for worker in table.processes.values_mut().filter(|it| it.pool.is_some() && (it.parent, it.kind) == key) {
+        (worker.pool, worker.joined_pool) = (Some(Pool::Renewed), None);
+    }
+}
 
 /// Lets the workers of each pool leave that has started, is too small to matter, or is too much for home.
 /// `slots` are home's, unless the job's user has limited its cores.
@@ -32,8 +61,8 @@ pub(super) fn end_starts(now: Duration, table: &mut Table, home: &Site, slots: O
             || home.pressure().is_some()
             || workers.iter().any(|worker| worker.lacks_memory());
         // Those that have only fallen asleep have no use for a core yet.
-        let has_started = workers.iter().all(|worker| !worker.start.is_advancing())
-            && workers.iter().any(|worker| !worker.start.is_under_way() && worker.meter.is_runnable());
+        let has_started = workers.iter().all(|worker| worker.start.has_loaded() || !worker.start.is_advancing())
+            && workers.iter().any(|worker| worker.start.has_loaded() && worker.meter.is_runnable());
         if is_small || is_too_much || has_started {
             workers.into_iter().for_each(|worker| worker.joined_pool = None);
         }

@@ -8,6 +8,7 @@ use roam_protocol::local::Destination;
 use super::Reason;
 use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
+use super::pools::Pool;
 use super::spell::Spell;
 use super::stall::Urgency;
 use super::start::{Start, Venue};
@@ -100,6 +101,7 @@ pub(super) struct Process {
     pub stays_until: Duration,
     /// When it began its program, while it starts in step with its pool: see `pools`.
     pub joined_pool: Option<Duration>,
+    pub pool: Option<Pool>,
     /// It is not held before this, so that it can hear of a lost child.
     pub awake_until: Duration,
     /// Its size when that began.
@@ -147,6 +149,7 @@ impl Process {
             has_failed_on_host: false,
             stays_until: now,
             joined_pool: None,
+            pool: None,
             awake_until: now,
             woken_at_bytes: 0,
             tried_speed: None,

@@ -19,6 +19,8 @@ const LIBRARY_BYTES_PER_READ: u64 = 16 << 10;
 const READS: (u64, u64) = (32, 200);
 /// A start is over when the process has computed for this long without reading into new memory.
 const QUIET: Duration = Duration::from_millis(150);
+/// One that goes on reading has loaded its program when it has computed for this long without touching more of its libraries.
+const LOADED: Duration = Duration::from_millis(300);
 /// One that has waited for this long may never go on, as a server does not.
 const ASLEEP: Duration = Duration::from_secs(1);
 /// What a process may use beyond its sibling's whole start, before its own is taken to be over.
@@ -62,6 +64,14 @@ pub(super) struct Progress {
     at: Option<Duration>,
 }
 
+/// The most that a process has touched of its libraries, its CPU time then, and what it has used since.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Loading {
+    library_bytes: u64,
+    cpu: Duration,
+    cpu_since: Duration,
+}
+
 /// How far one process is.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Start {
@@ -70,6 +80,7 @@ pub(super) enum Start {
         cpu_at_exec: Duration,
         last: Progress,
         is_asleep: bool,
+        loading: Loading,
     },
     /// It has left before the end, with these trips and this CPU time at its first sample since.
     Away(Option<(u64, Duration)>),
@@ -111,7 +122,7 @@ impl Progress {
 
 impl Start {
     pub fn at_exec(cpu: Duration) -> Self {
-        Self::UnderWay { cpu_at_exec: cpu, last: Progress::default(), is_asleep: false }
+        Self::UnderWay { cpu_at_exec: cpu, last: Progress::default(), is_asleep: false, loading: Loading::default() }
     }
 
     pub fn is_under_way(self) -> bool {
@@ -121,6 +132,11 @@ impl Start {
     /// It has not been asleep for long.
     pub fn is_advancing(self) -> bool {
         matches!(self, Self::UnderWay { is_asleep: false, .. })
+    }
+
+    /// Whatever it still reads is its input.
+    pub fn has_loaded(self) -> bool {
+        !matches!(self, Self::UnderWay { loading, .. } if loading.cpu_since < LOADED)
     }
 
     pub fn moved(&mut self, is_home: bool) {
@@ -139,12 +155,16 @@ impl Start {
 
     /// Takes a sample of the process at home, where it has `bytes` of its own.
     pub fn observe(&mut self, sample: &Sample, bytes: u64, profile: &mut Profile) {
-        let Self::UnderWay { cpu_at_exec, last, is_asleep } = self else { return };
+        let Self::UnderWay { cpu_at_exec, last, is_asleep, loading } = self else { return };
         let Sample { reads, faults, library_bytes, .. } = *sample;
         let (cpu, bytes) = (sample.cpu.saturating_sub(*cpu_at_exec), bytes.saturating_sub(library_bytes));
         if last.at.is_none() || reads > last.reads && faults > last.faults {
             *last = Progress { reads, faults, cpu, bytes, library_bytes, at: Some(sample.at) };
         }
+        if library_bytes > loading.library_bytes {
+            (loading.library_bytes, loading.cpu) = (library_bytes, cpu);
+        }
+        loading.cpu_since = cpu.saturating_sub(loading.cpu);
         *is_asleep = last.at.is_some_and(|at| sample.at >= at + ASLEEP);
         match *profile {
             Profile::Heavy(Some(end))
