@@ -9,7 +9,7 @@ Found by a model trying to break [the fix for small siblings](full-beside-spinne
 It got no turns on a home that was short of memory, although it needed no more.
 
 ## Fix
-Turns may [use home's last memory](largest-growers-wait.md) if all the queue fits there.
+A process that [needs no more memory](late-growers-fill-home.md) gets turns on a home that is short, if all the queue fits there.
 
 That alone failed. `dd` was held in the middle of its read, which went on, but a held process was not sampled. So it seemed to need 83 MB more for ever. One that is in a large read is now sampled until that is over.
 

@@ -36,3 +36,6 @@ A queue that does not fit, or that outgrows its siblings, still gets a quarter o
 ## A wrong guess
 `placement::starts::so_are_many_if_hosts_cannot_serve_them` failed on overloaded cores, so heavy starts were left out of the new rule. But with six labs on four cores it fails without the fix too: 3 runs of 8, against 2 of 9 with it.
 Not counting a runnable start as asleep made that 7 of 7, and was not kept.
+
+## Partly undone
+Turns that grew into home's last memory [got workers killed](late-growers-fill-home.md), so they no longer do. `largest-growers-wait` is open again, and the other two cases stay quick.

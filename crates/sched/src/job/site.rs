@@ -381,6 +381,11 @@ impl Site {
         [bytes, growth_bytes, kept].into_iter().fold(limit, u64::saturating_sub)
     }
 
+    /// About how much of that takes `is_essential`: what lies between four fifths and fifteen sixteenths of the node.
+    pub fn essential_only_bytes(&self) -> u64 {
+        self.grant.most_bytes / 7
+    }
+
     /// By how much the busy processes there will outgrow a grant that the node would not raise.
     pub fn missing_bytes(&self) -> u64 {
         let limit = self.grant.most_bytes.saturating_add(self.granted_on_bytes);

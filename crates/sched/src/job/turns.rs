@@ -71,6 +71,8 @@ struct Terms<'a> {
     is_moving: bool,
     /// The queue stands still, and home has room for all of it at the size of its siblings. That is granted bit by bit, as it is used.
     may_all_grow: bool,
+    /// The same if home's last memory is counted, which turns cannot have.
+    would_all_fit: bool,
     /// Those that compute at home have stopped growing, so nobody has a better use for its last memory.
     is_home_settled: bool,
     is_home_idle: bool,
@@ -152,7 +154,9 @@ impl Turns {
                 .map(|process| process.turn.grown_bytes)
                 .fold(table.backlog.grown_bytes, u64::saturating_add),
             is_moving,
-            may_all_grow: !is_moving && growth_bytes < home.spare_bytes(true),
+            may_all_grow: !is_moving
+                && growth_bytes.saturating_add(home.essential_only_bytes()) < home.spare_bytes(true),
+            would_all_fit: !is_moving && growth_bytes < home.spare_bytes(true),
             // If none computes, `stall` gives that memory to one process at a time.
             is_home_settled: busy().next().is_some()
                 && busy().all(|it| !it.is_home() || it.meter.has_stopped_growing()),
@@ -248,9 +252,11 @@ impl Terms<'_> {
         let kept_bytes = if is_limited { SPARE_PER_BYTE.saturating_mul(self.taken_bytes) } else { 0 };
         let site = &self.sites[&process.place];
         // The script that waits for them is held too once home is short, as are its commands.
-        let fits = is_provided_for || (self.may_all_grow && !room::is_large(process));
-        let may_take_last = fits && self.is_home_settled && process.is_home();
-        has_room(process, site, kept_bytes) || (may_take_last && fits_in_last_memory(process, site, 0))
+        let fits = self.would_all_fit && (is_like_siblings(process, table) || !room::is_large(process));
+        // Those with a core may grow again, and only home's last memory lets them finish then.
+        let needs_no_more = !may_grow(process, table) && process.meter.pledge.bytes() <= NEGLIGIBLE_BYTES;
+        let may_run_when_short = fits && needs_no_more && self.is_home_settled && process.is_home();
+        has_room(process, site, kept_bytes) || (may_run_when_short && fits_in_last_memory(process, site))
     }
 }
 
@@ -263,9 +269,9 @@ fn is_wide(sites: &Sites, slots: Option<u32>) -> bool {
     sites.values().map(Site::cores).sum::<u32>() > most_side_by_side(slots)
 }
 
-fn fits_in_last_memory(process: &Process, home: &Site, kept_bytes: u64) -> bool {
+fn fits_in_last_memory(process: &Process, home: &Site) -> bool {
     let room_bytes = home.spare_bytes(true).min(home.room_for_return()).saturating_sub(home.others_pledged_bytes());
-    room_bytes > process.meter.pledge.bytes().saturating_add(kept_bytes)
+    room_bytes > process.meter.pledge.bytes()
 }
 
 /// Ends the turn of a process that is stopped at an allocation, unless home has room for that beside the reads that
@@ -274,7 +280,7 @@ pub(super) fn grant_allocation(table: &mut Table, home: &Site, pid: Pid) {
     let Some(process) = table.get(pid).filter(|process| process.turn.under_way.is_some()) else { return };
     let others = table.processes.values().filter(|other| other.pid != pid && other.is_home() && is_waiting(other));
     let filling_bytes = others.map(|other| other.meter.pledge.filling_bytes()).fold(0, u64::saturating_add);
-    if !has_room(process, home, filling_bytes) && !fits_in_last_memory(process, home, filling_bytes) {
+    if !has_room(process, home, filling_bytes) {
         table.get_mut(pid).into_iter().for_each(|(process, _)| process.turn.under_way = None);
     }
 }
