@@ -114,5 +114,6 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [Bugs found by fault points and by the simulation](bugs-found-by-faults.md)
 - [Attacks on the fixes of causes](attacks-on-the-causes.md)
 - [Crossing calls with events](crossing-test.md)
-- [Each promise against a record of requests](promises-against-records.md), and [the outside check's verdicts](promise-checks-to-b1890f55.md)
+- [Tests on crowded cores](tests-on-crowded-cores.md)
+- [Each promise against a record of requests](promises-against-records.md), [the same at faa18376](promises-at-faa18376.md), and [the outside check's verdicts](promise-checks-to-b1890f55.md)
 - [Every bug since b1890f55](bug-ledger.md), [what the fixes cost](cost-since-b1890f55.md), and the [known issues](known-issues-at-b1890f55.md) and [wrong answers](known-wrong-answers.md) at that commit

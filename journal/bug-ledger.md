@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 86 | 2 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 127 | 32 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 130 | 33 | the last lines of `tests/cases/unshown.txt` |
 | known before | 13, and 13 in part | 47 | 89 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -144,6 +144,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
 | [late-child-survives](bugs/late-child-survives.md) | mended | `tests/cases/late-child-survives` |
+| [late-growers-fill-home](bugs/late-growers-fill-home.md) | mended | `tests/cases/late-growers-fill-home` |
 | [later-signal-wins](bugs/later-signal-wins.md) | mended | `tests/cases/later-signal-wins` |
 | [lent-page-left-behind](bugs/lent-page-left-behind.md) | open | `tests/cases/lent-page-left-behind` |
 | [link-awaits-top-link](bugs/link-awaits-top-link.md) | mended | `tests/cases/link-awaits-top-link` |
@@ -192,6 +193,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
 | [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
 | [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
+| [reading-pool-stays-home](bugs/reading-pool-stays-home.md) | mended | `tests/cases/reading-pool-stays-home` |
 | [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
 | [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
 | [reload-of-comment-fails](bugs/reload-of-comment-fails.md) | mended | `tests/cases/reload-of-comment-fails` |
@@ -199,6 +201,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [reload-while-disk-full](bugs/reload-while-disk-full.md) | mended | `tests/cases/reload-while-disk-full` |
 | [removed-folder-lives](bugs/removed-folder-lives.md) | mended | `tests/programs/regressions/removed-folder-lives.c` |
 | [renamed-input-not-replayed](bugs/renamed-input-not-replayed.md) | mended | `tests/cases/renamed-input-not-replayed` |
+| [renewed-pool-stays-home](bugs/renewed-pool-stays-home.md) | mended | `tests/cases/renewed-pool-stays-home` |
 | [restore-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/restore-revives-token` |
 | [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
 | [return-to-filled-tmpfs](bugs/return-to-filled-tmpfs.md) | open | `tests/cases/return-to-filled-tmpfs` |
@@ -222,6 +225,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [rewound-own-write](bugs/rewound-own-write.md) | mended | `tests/cases/rewound-own-write` |
 | [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
 | [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
+| [second-kill-crawls](bugs/second-kill-crawls.md) | open | `tests/cases/second-kill-crawls` |
 | [settings-misread](bugs/settings-misread.md) | mended | `tests/cases/settings-misread` |
 | [settings-out-of-reach](bugs/settings-out-of-reach.md) | mended | `tests/cases/settings-out-of-reach` |
 | [shared-advice-stays](bugs/shared-advice-stays.md) | mended | `tests/cases/shared-advice-stays` |

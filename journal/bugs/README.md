@@ -298,6 +298,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [last-memory-hang](last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](late-child-handler.md) | A threaded parent never got its SIGCHLD |
 | [late-child-survives](late-child-survives.md) | A child is born after its threaded parent's kill, and runs on |
+| [late-growers-fill-home](late-growers-fill-home.md) | Turns filled home before the workers' last growth |
 | [late-growth](late-growth.md) | A guest that grew fast was killed |
 | [late-sample-kills](late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
@@ -439,6 +440,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [read-over-own-vectors](read-over-own-vectors.md) | A `readv` over its own vectors went wrong |
 | [read-past-count](read-past-count.md) | A read changed its buffer past its count |
 | [read-past-mapped-end](read-past-mapped-end.md) | A read into a mapping that reaches past its file loses bytes |
+| [reading-pool-stays-home](reading-pool-stays-home.md) | A pool whose tasks read files stays at home for 25 s |
 | [recalled-grower](recalled-grower.md) | A parent that had just grown was frozen for its whole return |
 | [recalled-large-writer](recalled-large-writer.md) | A parent that has written much of a stale mapping sees a lost child late |
 | [recalled-parent](recalled-parent.md) | A large parent that had to come home saw its lost child late |
@@ -471,6 +473,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [removal-never-told](removal-never-told.md) | IN_DELETE_SELF never came |
 | [removed-folder-lives](removed-folder-lives.md) | An open folder outlived its removal |
 | [renamed-input-not-replayed](renamed-input-not-replayed.md) | A renamed input on a short disk is lost to a replay |
+| [renewed-pool-stays-home](renewed-pool-stays-home.md) | A pool that renews its workers never leaves home |
 | [replaced-mapping](replaced-mapping.md) | A process could not come home after it had mapped one file over another |
 | [replay-after-many-deletions](replay-after-many-deletions.md) | Files that ended processes had deleted cost a living one its recovery |
 | [replay-after-many-maps](replay-after-many-maps.md) | One process's many files made all others unrecoverable |
@@ -546,6 +549,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ring-wait](ring-wait.md) | An ignored signal made a wait for an io_uring fail |
 | [sanitizer-lost](sanitizer-lost.md) | A program built with a sanitizer was lost |
 | [second-ctrl-c](second-ctrl-c.md) | A Python program that was held on a full home did not act on Ctrl-C |
+| [second-kill-crawls](second-kill-crawls.md) | SIGTERM and then SIGKILL end held children one after another |
 | [second-reload-kills](second-reload-kills.md) | Two SIGHUPs a few milliseconds apart killed the daemon |
 | [settings-misread](settings-misread.md) | Settings that cannot be meant pass the check |
 | [settings-out-of-reach](settings-out-of-reach.md) | A dangling link to the settings counts as no settings |
