@@ -483,6 +483,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [replay-beside-dying-runner](replay-beside-dying-runner.md) | A replay could begin before a dying runner's bodies were killed |
 | [replay-beside-idle-node](replay-beside-idle-node.md) | A replay starved on a busy host beside an idle home |
 | [replay-cpu-clock](replay-cpu-clock.md) | A recovered process read less CPU time than before |
+| [replay-differs-at-fcntl](replay-differs-at-fcntl.md) | A replay differs at a call of `fcntl` |
 | [replay-fits-nowhere](replay-fits-nowhere.md) | A replay waited for ever, although every node was up |
 | [replay-forgets-return](replay-forgets-return.md) | A recovered process slept in its fork for ever |
 | [replay-hidden-race](replay-hidden-race.md) | An idle thread had a replay slowed from its birth on |

@@ -8,6 +8,8 @@
 
 **Fix.** A call is turned to the first CPU's file only if home lacks the one that it names. A home that has CPUs beyond the count keeps all its own topology, as before 0db66517.
 
+The first form of that asked which CPUs are online, and the test failed in `make test`. A lab's node lists only its own cores there, so on the first cores it seemed small. It now asks which are present.
+
 **Cost.** Under such a small `--cpus`, a tool that counts cores by their files finds home's.
 
 **Not built.** Hiding the files of the further CPUs would take a stop at every `stat` and listing. Giving them a shown CPU's text would leave a CPU out of its own siblings.

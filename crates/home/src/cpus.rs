@@ -103,7 +103,7 @@ impl ShownCpus {
             "core_siblings" | "package_cpus" | "die_cpus" => format(0..self.count),
             _ => return None,
         };
-        (last_in_list(&fs::read_to_string(Path::new(SYSFS).join("online")).ok()?)? < self.count).then_some(())?;
+        (last_in_list(&fs::read_to_string(Path::new(SYSFS).join("present")).ok()?)? < self.count).then_some(())?;
         Some(((!path.exists()).then(|| Path::new(SYSFS).join("cpu0/topology").join(name)), text + "\n"))
     }
 
