@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 86 | 2 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 130 | 33 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 131 | 41 | the last lines of `tests/cases/unshown.txt` |
 | known before | 13, and 13 in part | 47 | 89 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -118,6 +118,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [confined-late-lock](bugs/confined-late-lock.md) | open | `tests/cases/confined-late-lock` |
 | [confined-root-large-file](bugs/confined-root-large-file.md) | open | `tests/cases/confined-root-large-file` |
 | [confined-root-size-limit](bugs/confined-root-size-limit.md) | mended | `tests/cases/confined-root-size-limit` |
+| [confined-spawn-renices](bugs/confined-spawn-renices.md) | open | `tests/cases/confined-spawn-renices` |
 | [container-first-stops](bugs/container-first-stops.md) | mended | named in its file |
 | [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | open | `tests/cases/cpu-limit-awaited-twice` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
@@ -135,6 +136,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [growth-without-daemon](bugs/growth-without-daemon.md) | mended | `tests/cases/growth-without-daemon` |
 | [heir-reads-commands](bugs/heir-reads-commands.md) | mended | `tests/cases/heir-reads-commands` |
 | [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | mended | `tests/cases/held-dies-of-real-time` |
+| [held-ignorer-terminated](bugs/held-ignorer-terminated.md) | open | `tests/cases/held-ignorer-terminated` |
 | [held-takes-other-code](bugs/held-takes-other-code.md) | mended | `tests/cases/held-takes-other-code` |
 | [holders-without-daemon](bugs/holders-without-daemon.md) | mended | `tests/cases/holders-without-daemon` |
 | [ignored-outlives-exec](bugs/ignored-outlives-exec.md) | mended | `tests/programs/regressions/ignored-outlives-exec.c` |
@@ -163,6 +165,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [manual-short-tasks-pass-limit](bugs/manual-short-tasks-pass-limit.md) | open | `tests/cases/manual-short-tasks-pass-limit` |
 | [many-losses](bugs/many-losses.md) | mended | `tests/cases/many-losses` |
 | [memory-holder-leaves](bugs/memory-holder-leaves.md) | mended | `tests/cases/memory-holder-leaves` |
+| [memory-holder-leaves-first](bugs/memory-holder-leaves-first.md) | open | `tests/cases/memory-holder-leaves-first` |
 | [memory-holder-unsearched](bugs/memory-holder-unsearched.md) | mended | `tests/cases/memory-holder-unsearched` |
 | [memory-reached-unseen](bugs/memory-reached-unseen.md) | mended | `tests/cases/memory-reached-unseen` |
 | [mergeable-hangs-move](bugs/mergeable-hangs-move.md) | mended | `tests/cases/mergeable-hangs-move` |
@@ -202,6 +205,8 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [removed-folder-lives](bugs/removed-folder-lives.md) | mended | `tests/programs/regressions/removed-folder-lives.c` |
 | [renamed-input-not-replayed](bugs/renamed-input-not-replayed.md) | mended | `tests/cases/renamed-input-not-replayed` |
 | [renewed-pool-stays-home](bugs/renewed-pool-stays-home.md) | mended | `tests/cases/renewed-pool-stays-home` |
+| [replay-differs-at-fcntl](bugs/replay-differs-at-fcntl.md) | mended | named in its file |
+| [resized-joblib-hangs](bugs/resized-joblib-hangs.md) | open | `tests/cases/resized-joblib-hangs` |
 | [restore-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/restore-revives-token` |
 | [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
 | [return-to-filled-tmpfs](bugs/return-to-filled-tmpfs.md) | open | `tests/cases/return-to-filled-tmpfs` |
@@ -214,7 +219,10 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [rewound-after-many-stats](bugs/rewound-after-many-stats.md) | mended | `tests/cases/rewound-after-many-stats` |
 | [rewound-after-rename](bugs/rewound-after-rename.md) | mended | `tests/cases/rewound-after-rename` |
 | [rewound-after-seek](bugs/rewound-after-seek.md) | mended | `tests/cases/rewound-after-seek` |
+| [rewound-after-two-lengths](bugs/rewound-after-two-lengths.md) | open | `tests/cases/rewound-after-two-lengths` |
+| [rewound-append-hides-write](bugs/rewound-append-hides-write.md) | open | `tests/cases/rewound-append-hides-write` |
 | [rewound-beside-growing-log](bugs/rewound-beside-growing-log.md) | mended | `tests/cases/rewound-beside-growing-log` |
+| [rewound-later-length](bugs/rewound-later-length.md) | open | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |
 | [rewound-other-answer](bugs/rewound-other-answer.md) | open | `tests/cases/rewound-other-answer` |
 | [rewound-other-library](bugs/rewound-other-library.md) | mended | `tests/cases/rewound-other-library` |
@@ -226,6 +234,7 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
 | [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
 | [second-kill-crawls](bugs/second-kill-crawls.md) | open | `tests/cases/second-kill-crawls` |
+| [second-pool-out-of-step](bugs/second-pool-out-of-step.md) | open | `tests/cases/second-pool-out-of-step` |
 | [settings-misread](bugs/settings-misread.md) | mended | `tests/cases/settings-misread` |
 | [settings-out-of-reach](bugs/settings-out-of-reach.md) | mended | `tests/cases/settings-out-of-reach` |
 | [shared-advice-stays](bugs/shared-advice-stays.md) | mended | `tests/cases/shared-advice-stays` |

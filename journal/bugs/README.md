@@ -130,6 +130,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [confined-root-large-file](confined-root-large-file.md) | Root's confined job reads a large file under `/etc` that has been made private |
 | [confined-root-size-limit](confined-root-size-limit.md) | Root's confined job died of SIGXFSZ under `ulimit -f` |
 | [confined-root-uncovers](confined-root-uncovers.md) | Root's confined job read new secrets under /etc |
+| [confined-spawn-renices](confined-spawn-renices.md) | A confined job cannot renice a child that it has just spawned |
 | [confined-type-ahead](confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
 | [container-crash-spins](container-crash-spins.md) | The first process of a container repeated its crash for ever |
 | [container-first-stops](container-first-stops.md) | A SIGSTOP from inside stopped the first process of a container |
@@ -227,6 +228,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [held-dies-of-real-time](held-dies-of-real-time.md) | A held newborn dies of a real-time signal |
 | [held-for-a-dead-host](held-for-a-dead-host.md) | A held process that was to go to a dead host could not be woken |
 | [held-gets-old-value](held-gets-old-value.md) | A held process got an old signal's value |
+| [held-ignorer-terminated](held-ignorer-terminated.md) | Held children die of a SIGTERM that they would have ignored |
 | [held-outruns-kill](held-outruns-kill.md) | A held process with threads outran a fatal signal |
 | [held-parent-set-up](held-parent-set-up.md) | A test of held parents waited in vain for parents to be held |
 | [held-sleeper-dies](held-sleeper-dies.md) | A held process died of a signal that came seconds after its birth |
@@ -347,6 +349,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [mask-in-flood](mask-in-flood.md) | During a flood of ignored signals, a handler ran with that signal blocked |
 | [memory-by-creat](memory-by-creat.md) | A write to memory that was opened by creat was lost |
 | [memory-holder-leaves](memory-holder-leaves.md) | A write to a guest's memory is lost if the writer left first |
+| [memory-holder-leaves-first](memory-holder-leaves-first.md) | A write to a guest's memory is lost if its writer left home first |
 | [memory-holder-unsearched](memory-holder-unsearched.md) | A write to a guest's memory is lost if its holder has many descriptors |
 | [memory-reached-unseen](memory-reached-unseen.md) | Some opens of a guest's memory still lead to its deputy |
 | [memory-written-from-home](memory-written-from-home.md) | A write through /proc/PID/mem went to the deputy |
@@ -506,6 +509,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [replay-too-large](replay-too-large.md) | A process that fitted on no node waited for ever |
 | [requests-fill-home](requests-fill-home.md) | Repeated SIGTERMs let a held process fill its home |
 | [reserve-kills-guest](reserve-kills-guest.md) | Raising the reserve killed guests |
+| [resized-joblib-hangs](resized-joblib-hangs.md) | A joblib script hangs after its pool has shrunk and grown |
 | [resized-window](resized-window.md) | The first ignored signal cut a threaded process's call short |
 | [restart-faults-blocked](restart-faults-blocked.md) | A fault at a restarted call killed despite its handler |
 | [restore-revives-token](restore-revives-token.md) | A restore revives used tokens |
@@ -527,8 +531,11 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-after-many-stats](rewound-after-many-stats.md) | A process that had called `stat` on 5,000 files was not rewound |
 | [rewound-after-rename](rewound-after-rename.md) | A rewound process read a newer input after renaming another file |
 | [rewound-after-seek](rewound-after-seek.md) | A rewound process read newer bytes after a seek |
+| [rewound-after-two-lengths](rewound-after-two-lengths.md) | A rewound process gets the second of two lengths for both |
+| [rewound-append-hides-write](rewound-append-hides-write.md) | An append hides later writes from a rewound process |
 | [rewound-beside-growing-log](rewound-beside-growing-log.md) | A rewound process ended because a log that it tested for had grown |
 | [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
+| [rewound-later-length](rewound-later-length.md) | A rewound process gets the length of a file that changed after the rewinding |
 | [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |
 | [rewound-other-answer](rewound-other-answer.md) | A rewound process can get a newer answer on whether a file exists, on its times, or from `fstat`. Once it has stored to shared memory or is at home, it can also load another's newer store, or a rewrite that lengthens the file, through a mapping that it may write |
 | [rewound-other-input](rewound-other-input.md) | A rewound process read a newer input |
@@ -551,6 +558,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [sanitizer-lost](sanitizer-lost.md) | A program built with a sanitizer was lost |
 | [second-ctrl-c](second-ctrl-c.md) | A Python program that was held on a full home did not act on Ctrl-C |
 | [second-kill-crawls](second-kill-crawls.md) | SIGTERM and then SIGKILL end held children one after another |
+| [second-pool-out-of-step](second-pool-out-of-step.md) | A second pool does not start in step |
 | [second-reload-kills](second-reload-kills.md) | Two SIGHUPs a few milliseconds apart killed the daemon |
 | [settings-misread](settings-misread.md) | Settings that cannot be meant pass the check |
 | [settings-out-of-reach](settings-out-of-reach.md) | A dangling link to the settings counts as no settings |

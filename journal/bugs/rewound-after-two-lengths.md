@@ -1,0 +1,9 @@
+# A rewound process gets the second of two lengths for both
+
+**Found by** a model trying to break the fix.
+
+**How it showed.** A process called `stat`, the file grew, it called `lstat` and was rewound. Its first call then gave the new length, and it ended with status 0 and another result.
+
+**Cause.** `Lengths::add` keeps only the latest length, which `keep_outdated` finds up to date.
+
+**Open.** `tests/cases/rewound-after-two-lengths` shows it.
