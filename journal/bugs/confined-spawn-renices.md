@@ -6,4 +6,6 @@
 
 **Cause.** `guard_others_priority` asks for a record, which a vfork child gets only when the keeper sees its exec. Until then it is in its parent's `vfork_children`.
 
-**Open.** `tests/cases/confined-spawn-renices` shows it.
+**Fix.** Those children count as the job's too.
+
+**Test.** `tests/cases/confined-spawn-renices`.

@@ -18,8 +18,10 @@ impl Process {
         if target <= 0 || !self.job.spec.options.is_confined() || has_own_pids(tid) {
             return Ok(());
         }
+        let is_vfork_child =
+            |pid| self.job.processes.all().iter().any(|parent| parent.facts.borrow().vfork_children.contains(&pid));
         let errno = match views::process_of(Pid(target)) {
-            Some(pid) if self.job.record(pid).is_some() => return Ok(()),
+            Some(pid) if self.job.record(pid).is_some() || is_vfork_child(pid) => return Ok(()),
             // A child that has just ended has no record any more.
             _ => match Stat::of_thread(target) {
                 Ok(stat) if stat.state == 'Z' => return Ok(()),
