@@ -135,3 +135,22 @@ fn the_view_opens_nothing_that_landlock_forbids() {
         assert!(home.last_travel().calls_forwarded > 0);
     }
 }
+
+#[test]
+fn a_process_with_stricter_rules_than_its_job_never_shares_a_hosts_sandbox() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    if !roam_tests::machine_has("Landlock", home.exec(&["python3", "-c", LANDLOCK, "true"]).code != 3) {
+        return;
+    }
+    let waiter = "echo ready $$; read line";
+    let spawner = "import subprocess, sys; subprocess.run(sys.argv[1:])";
+    for starter in [&["env"][..], &["sh", "-c", "(\"$@\"); true", "-"], &["python3", "-c", spawner]] {
+        let run = ["roam", "run", "--on", "n1", "--", "python3", "-c", LANDLOCK];
+        let job = home.command(&[&run, starter, &["sh", "-c", waiter]].concat()).spawn();
+        let pid = job.ready();
+        assert_ne!(home.exec(&["roam", "move", &pid.to_string(), "n1"]).code, 0);
+        assert!(lab.node(1).body(pid).is_none());
+        assert!(home.exec(&["roam", "why", &pid.to_string()]).ok().contains("Landlock"));
+    }
+}

@@ -32,7 +32,10 @@ pub fn place(job: &Job, record: &Record) -> String {
     let (place, why) = match record.host() {
         Some(host) => (format!("on {host}"), facts.why.clone().or_else(|| Some("it was born there".to_owned()))),
         None => {
-            let pin = facts.pin().map(|pin| format!("{pin}; that pins it until its next exec"));
+            let pin = facts.pin().map(|pin| match pin.as_str() {
+                obstacles::LANDLOCKED => pin.clone(),
+                _ => format!("{pin}; that pins it until its next exec"),
+            });
             let obstacle =
                 || obstacles::at_a_glance(pid, &job.spec, usize::MAX).err().map(|obstacle| obstacle.to_string());
             (format!("at home, on {},", job.home()), pin.or_else(obstacle).or(facts.why.clone()))

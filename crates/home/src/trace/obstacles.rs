@@ -91,6 +91,8 @@ pub fn portals_among(pid: Pid, task: &Task, descriptors: &[i32]) -> anyhow::Resu
 }
 
 pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
+/// All of a job's guests on a host share one sandbox, and so the files that any of them has read.
+pub const LANDLOCKED: &str = "it has Landlock rules that the rest of its job lacks, which a host could not enforce";
 
 /// For one that it may not have had at its departure. `task` is one of the process's threads.
 pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {

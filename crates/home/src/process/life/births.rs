@@ -30,7 +30,7 @@ use crate::process::thread::State;
 use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::recovery::Store;
-use crate::trace::{fuse, privileges};
+use crate::trace::{fuse, obstacles, privileges};
 
 const VM: u64 = libc::CLONE_VM as u64;
 const THREAD: u64 = libc::CLONE_THREAD as u64;
@@ -318,6 +318,9 @@ impl Process {
         self.child_ends.forget_program();
         self.filters = self.filters.inherited();
         self.record.facts.borrow_mut().forget_program();
+        if self.filters.is_landlocked {
+            self.pin(obstacles::LANDLOCKED.to_owned());
+        }
         self.record.timeline.borrow_mut().begin_program(&command);
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();

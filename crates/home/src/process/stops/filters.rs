@@ -50,6 +50,8 @@ pub struct AddedFilters {
     is_barred: bool,
     /// One of its threads has asked for a filter, and not just for strict mode.
     pub has_own: bool,
+    /// It, or an ancestor within the job, has put on Landlock rules.
+    pub is_landlocked: bool,
 }
 
 impl AddedFilters {
@@ -187,6 +189,7 @@ impl Process {
             libc::SYS_prctl => args[0] as i32 == libc::PR_SET_SECCOMP && args[1] as u32 == libc::SECCOMP_MODE_FILTER,
             _ => false,
         };
+        filters.is_landlocked |= nr == libc::SYS_landlock_restrict_self as u64;
         let needs_amending = self.note_for_reads(tid, nr, args)? && self.role.is_native();
         self.thread(tid)?.at_exit.stop_if(needs_amending);
         Ok(())
