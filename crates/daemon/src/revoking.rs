@@ -34,7 +34,7 @@ pub async fn revoke(settings: &Settings, node: &NodeId, listed: Vec<NodeRow>) ->
 
     // This machine may have been restored from a backup, so it catches up first.
     let mut met: BTreeSet<_> = addresses.keys().cloned().collect();
-    for compared in call_all(&identity, &addresses, ASKING, |_| true).await.into_values() {
+    for compared in ask_all(&identity, &addresses).await {
         met.extend(compared.met);
         let _ = authority.note(&compared.holder);
     }
@@ -70,6 +70,11 @@ pub async fn revoke(settings: &Settings, node: &NodeId, listed: Vec<NodeRow>) ->
         println!("These have not, and learn it from the first member that they reach: {}.", names.join(", "));
     }
     Ok(())
+}
+
+/// Catches up with those of these nodes that answer.
+pub async fn ask_all(identity: &Identity, addresses: &Addresses) -> Vec<Compared> {
+    call_all(identity, addresses, ASKING, |_| true).await.into_values().collect()
 }
 
 /// Compares charters with each node until its answer `is_final`. Returns the last answer of each that gave any.

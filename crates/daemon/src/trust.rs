@@ -19,6 +19,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::disk::Disk;
+use crate::revoking::ask_all;
+use crate::roster::Addresses;
 use crate::{Daemon, Settings};
 
 /// A newcomer is told of this many members besides the one that invited it.
@@ -66,9 +68,16 @@ impl Trust {
 
 impl Daemon {
     pub async fn admit(&self, tag: Tag, socket: OwnedFd) -> io::Result<()> {
-        let up: Vec<_> = self.gossip.members.borrow().up().map(|member| member.address).collect();
-        let seeds = up.into_iter().sample(&mut self.gossip.random.borrow_mut(), SEEDS);
-        let node = enrolment::admit(&self.identity, tag, socket, seeds).await.map_err(io::Error::other)?;
+        let up: Vec<_> =
+            self.gossip.members.borrow().up().map(|member| (member.node.clone(), member.address)).collect();
+        let some = Addresses::from_iter(up.into_iter().sample(&mut self.gossip.random.borrow_mut(), SEEDS));
+        let was_met = async |node: &NodeId| {
+            let answers = ask_all(&self.identity, &some).await;
+            self.heed_charter();
+            answers.iter().any(|it| it.met.contains(node)) && !self.identity.register().current().has_revoked(node)
+        };
+        let seeds = some.values().copied().collect();
+        let node = enrolment::admit(&self.identity, tag, socket, seeds, was_met).await.map_err(io::Error::other)?;
         tracing::info!(%node, "a node has joined the cluster");
         Ok(())
     }

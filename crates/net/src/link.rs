@@ -107,6 +107,12 @@ pub enum Knock {
 
 /// Connects to `peer`, which must prove that it is the node named.
 pub async fn dial(identity: &Identity, peer: &Peer, door: Door) -> io::Result<Stream> {
+    let stream = dial_even_revoked(identity, peer, door).await?;
+    Ok(identify(stream).map_err(|error| failure_to_reach(peer, &error))?.0)
+}
+
+/// Nothing may be sent on this before [`identify`] has passed it.
+pub(crate) async fn dial_even_revoked(identity: &Identity, peer: &Peer, door: Door) -> io::Result<Stream> {
     let attempts = async {
         for pause in PAUSES_BEFORE_RETRY {
             match dial_once(identity, peer, door).await {
@@ -116,9 +122,11 @@ pub async fn dial(identity: &Identity, peer: &Peer, door: Door) -> io::Result<St
         }
         dial_once(identity, peer, door).await
     };
-    in_time(attempts).await.map_err(|error| {
-        io::Error::new(error.kind(), format!("connecting to {} at {}: {error}", peer.node, peer.address))
-    })
+    in_time(attempts).await.map_err(|error| failure_to_reach(peer, &error))
+}
+
+fn failure_to_reach(peer: &Peer, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("connecting to {} at {}: {error}", peer.node, peer.address))
 }
 
 async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<Stream> {
@@ -142,7 +150,7 @@ async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<S
         knock(&mut tcp, second).await?;
     }
     let socket = Guarded::new(tcp, identity.register.clone());
-    Ok(identify(TlsConnector::from(identity.tls().client).connect(name, socket).await?.into())?.0)
+    Ok(TlsConnector::from(identity.tls().client).connect(name, socket).await?.into())
 }
 
 /// TCP repeats a first packet only after a second, and a node that is flooded drops many. So further connections are
@@ -246,7 +254,7 @@ pub(crate) fn adopt(socket: OwnedFd) -> io::Result<TcpStream> {
 }
 
 /// Says whom a finished handshake was with, and ties the link to that node's membership.
-fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
+pub(crate) fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
     let holder = holder_of(&stream)?;
     let node = holder.node.clone();
     stream.get_mut().0.watch(holder)?;

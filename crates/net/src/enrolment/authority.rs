@@ -96,7 +96,7 @@ impl Authority {
     /// Writes into `folder` all that `node` needs to be a member.
     pub fn issue(&self, node: &NodeId, folder: impl AsRef<Path>) -> Result<()> {
         let key = new_key()?;
-        self.check_vacancy(node)?;
+        self.check_vacancy(node, false)?;
         self.certify(node, &PublicKey(key.der_bytes()))?.install(&key, folder.as_ref())
     }
 
@@ -164,10 +164,10 @@ impl Authority {
     }
 
     /// Two certificates with one name would let either node pass for the other.
-    pub(super) fn check_vacancy(&self, node: &NodeId) -> Result<()> {
+    pub(super) fn check_vacancy(&self, node: &NodeId, was_met: bool) -> Result<()> {
         check_name(node)?;
         ensure!(
-            self.member(node, &Register::open(&self.identity)?.current()).is_none(),
+            !was_met && self.member(node, &Register::open(&self.identity)?.current()).is_none(),
             "the cluster has a node called {node} already; choose another --name, or `roam revoke {node}` first"
         );
         Ok(())

@@ -37,10 +37,12 @@ pub struct Compared {
 
 /// What this node learns is held, but not saved.
 pub async fn compare(identity: &Identity, peer: &Peer) -> Result<Compared> {
-    let (register, mut stream) = (identity.register(), link::dial(identity, peer, Door::Charter).await?);
+    let (register, mut stream) = (identity.register(), link::dial_even_revoked(identity, peer, Door::Charter).await?);
     let holder = link::holder_of(&stream)?;
     let longest = vec![in_time(frame::read(&mut stream, LIMIT_BYTES)).await?];
+    // The authority has signed it, and a node that is revoked by now may be the only one to have it.
     register.hold(longest.clone())?;
+    let (mut stream, _) = link::identify(stream)?;
     let receipt = in_time(async {
         frame::write(&mut stream, &register.branches()).await?;
         frame::read(&mut stream, BRANCHES_LIMIT_BYTES).await

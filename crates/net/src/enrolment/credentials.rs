@@ -63,12 +63,20 @@ pub(super) fn check_room(folder: &Path) -> Result<()> {
 
 /// Readers see the old file or the new one. A replacement outlasts a power cut; a new file does after [`flush`].
 pub(crate) fn write_file(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
+    write_file_with(path, mode, |file| file.write_all(contents))
+}
+
+pub(super) fn write_file_with(
+    path: &Path,
+    mode: u32,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let precopy = path.with_added_extension(format!("{}~", std::process::id()));
     let write = || {
         // A file that is already there would keep its old mode.
         let _ = fs::remove_file(&precopy);
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&precopy)?;
-        file.write_all(contents)?;
+        fill(&mut file)?;
         if !path.exists() {
             return fs::rename(&precopy, path);
         }

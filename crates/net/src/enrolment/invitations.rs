@@ -1,7 +1,9 @@
 //! The authority's record of the tokens that it has given out. Only its own clock judges their age.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::num::NonZeroU32;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::application::Application;
 use super::authority::{Authority, INVITATIONS, POINT_BYTES, PublicKey};
-use super::credentials::{Credentials, SECRET, cluster_of, flush, write_file};
+use super::credentials::{Credentials, SECRET, cluster_of, flush, write_file_with};
 use super::token::{Secret, Token};
 use crate::link::Tag;
 
@@ -28,6 +30,9 @@ struct Invitation {
     /// How many may use it before the last. Written after the rest, and absent from the records of earlier versions.
     #[serde(skip)]
     spare_uses: u32,
+    /// Its file is not the one that it was written to, so it may lack later uses.
+    #[serde(skip)]
+    is_copy: bool,
 }
 
 impl Authority {
@@ -42,7 +47,10 @@ impl Authority {
         let secret = Secret(crate::random_bytes());
         let expires = SystemTime::now().checked_add(life).context("a token cannot last that long")?;
         let spare_uses = machines.get() - 1;
-        self.keep(secret, &Invitation { digest: secret.digest().into(), expires, used_by: None, spare_uses })?;
+        self.keep(
+            secret,
+            &Invitation { digest: secret.digest().into(), expires, used_by: None, spare_uses, is_copy: false },
+        )?;
         Ok(Token {
             addresses,
             inviter: self.own_holder()?.fingerprint,
@@ -56,7 +64,7 @@ impl Authority {
     }
 
     /// A refusal is for the applicant to read, and leaves the token as it was.
-    pub(super) fn redeem(&self, application: &Application) -> Result<Credentials> {
+    pub(super) fn redeem(&self, application: &Application, was_met: bool) -> Result<Credentials> {
         let _turn = self.take_turn()?;
         let Application { secret, node, public_key, .. } = application;
         let known = read(&self.invitation(secret.tag())).ok().filter(|known| secret.digest() == known.digest);
@@ -70,8 +78,9 @@ impl Authority {
         if let Ok(late) = invitation.expires.elapsed() {
             bail!("the token expired {} s ago; {ADVICE}", late.as_secs());
         }
+        ensure!(!invitation.is_copy, "the token's record is from a backup, so it may have been used since; {ADVICE}");
         ensure!(public_key.len() == POINT_BYTES, "the node's key is not of the kind that roam uses");
-        self.check_vacancy(node)?;
+        self.check_vacancy(node, was_met)?;
         let used = match invitation.spare_uses.checked_sub(1) {
             Some(spare_uses) => Invitation { spare_uses, ..invitation },
             None => Invitation { used_by: Some(node.clone()), ..invitation },
@@ -82,11 +91,10 @@ impl Authority {
     }
 
     fn keep(&self, secret: Secret, invitation: &Invitation) -> Result<()> {
-        Ok(write_file(
-            &self.invitation(secret.tag()),
-            SECRET,
-            &postcard::to_stdvec(&(invitation, invitation.spare_uses))?,
-        )?)
+        Ok(write_file_with(&self.invitation(secret.tag()), SECRET, |file| {
+            let record = (invitation, invitation.spare_uses, birth_of(file)?);
+            file.write_all(&postcard::to_stdvec(&record).map_err(io::Error::other)?)
+        })?)
     }
 
     fn invitation(&self, tag: Tag) -> PathBuf {
@@ -95,9 +103,18 @@ impl Authority {
 }
 
 fn read(path: &Path) -> Result<Invitation> {
-    let bytes = fs::read(path)?;
+    let (bytes, birth) = (fs::read(path)?, birth_of(&File::open(path)?)?);
     let (invitation, rest) = postcard::take_from_bytes(&bytes)?;
-    Ok(Invitation { spare_uses: postcard::from_bytes(rest).unwrap_or(0), ..invitation })
+    let (spare_uses, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    let is_copy = postcard::from_bytes::<Birth>(rest).is_ok_and(|written| written != birth);
+    Ok(Invitation { spare_uses, is_copy, ..invitation })
+}
+
+/// What no copy of a file has: its inode, and when that was made. The records of earlier versions lack it.
+type Birth = (u64, Option<SystemTime>);
+
+fn birth_of(file: &File) -> io::Result<Birth> {
+    file.metadata().map(|status| (status.ino(), status.created().ok()))
 }
 
 #[cfg(test)]
@@ -114,11 +131,14 @@ mod tests {
         let mut forged = Application::new(secret, &node, &new_key().unwrap()).unwrap();
         forged.public_key.clone_from(&own.public_key);
 
-        assert_eq!(authority.redeem(&own).unwrap().certificate_pem, authority.redeem(&own).unwrap().certificate_pem);
-        assert!(authority.redeem(&forged).is_err());
+        assert_eq!(
+            authority.redeem(&own, false).unwrap().certificate_pem,
+            authority.redeem(&own, false).unwrap().certificate_pem
+        );
+        assert!(authority.redeem(&forged, false).is_err());
         let unsigned = postcard::to_stdvec(&(secret, &node, &own.public_key)).unwrap();
-        assert!(authority.redeem(&postcard::from_bytes(&unsigned).unwrap()).is_err());
+        assert!(authority.redeem(&postcard::from_bytes(&unsigned).unwrap(), false).is_err());
         authority.revoke(&node).unwrap();
-        assert!(authority.redeem(&own).is_err());
+        assert!(authority.redeem(&own, false).is_err());
     }
 }

@@ -133,7 +133,14 @@ async fn apply(mut stream: TlsStream<TcpStream>, inviter: &str, token: &Token, n
 }
 
 /// Answers a connection that knocked with an invitation's `tag`. Returns the new member.
-pub async fn admit(identity: &Identity, tag: Tag, socket: OwnedFd, seeds: Vec<SocketAddr>) -> Result<NodeId> {
+/// `was_met` asks the members about its name, which may have been given out after the backup that this machine was restored from.
+pub async fn admit(
+    identity: &Identity,
+    tag: Tag,
+    socket: OwnedFd,
+    seeds: Vec<SocketAddr>,
+    was_met: impl AsyncFnOnce(&NodeId) -> bool,
+) -> Result<NodeId> {
     // Anyone can ask for this, so a disk that hangs must not take a thread for each.
     static TURN: Mutex<()> = Mutex::const_new(());
     let (turn, folder) = (TURN.lock().await, identity.folder.clone());
@@ -142,7 +149,8 @@ pub async fn admit(identity: &Identity, tag: Tag, socket: OwnedFd, seeds: Vec<So
     let mut stream = in_time(TlsAcceptor::from(identity.tls().for_newcomers).accept(link::adopt(socket)?)).await?;
     let application: Application = in_time(frame::read(&mut stream, APPLICATION_LIMIT_BYTES)).await?;
     let node = application.node.clone();
-    let credentials = tokio::task::spawn_blocking(move || authority.redeem(&application)).await?;
+    let was_met = was_met(&node).await;
+    let credentials = tokio::task::spawn_blocking(move || authority.redeem(&application, was_met)).await?;
     let answer = credentials.map(|credentials| Welcome { credentials, seeds }).map_err(|error| format!("{error:#}"));
     in_time(frame::write(&mut stream, &answer)).await?;
     answer.map(|_| node).map_err(|refusal| anyhow!(refusal))

@@ -26,7 +26,7 @@ impl Door {
         let admit = async {
             let knock = link::read_knock(self.0.accept().await.unwrap().0).await.unwrap();
             let (Knock::Invitation(tag), socket) = knock else { panic!("{knock:?}") };
-            enrolment::admit(inviter, tag, socket, Vec::new()).await
+            enrolment::admit(inviter, tag, socket, Vec::new(), async |_| false).await
         };
         let node = name(node);
         let (joined, admitted) = tokio::join!(enrolment::join(token, &node, folder.path()), admit);
