@@ -14,6 +14,8 @@ use super::title::Title;
 
 /// A call that takes longer than this is waiting for something other than home.
 const SHORT_CALL_NS: u64 = 200_000_000;
+/// A look at one takes 15 µs of the owner's core. Those of a process with more are counted less often.
+const THREADS_PER_REPORT: u64 = 128;
 
 pub struct Meter {
     leader: Tracee,
@@ -24,6 +26,8 @@ pub struct Meter {
     /// Its part of the runner's times.
     served: CoreTimes,
     waited_ns: u64,
+    /// The last count of its runnable threads, and how many reports have had it.
+    runnable: Option<(u32, u64)>,
     /// `None` until the body has its memory.
     title: Option<Title>,
 }
@@ -37,8 +41,8 @@ pub struct Tally {
 
 impl Meter {
     pub fn new(leader: Tracee, before: Usage) -> Self {
-        let (new_calls, reported_faults, served, waited_ns, title) = Default::default();
-        Self { leader, tally: Tally::new(before), new_calls, reported_faults, served, waited_ns, title }
+        let (new_calls, reported_faults, served, waited_ns, runnable, title) = Default::default();
+        Self { leader, tally: Tally::new(before), new_calls, reported_faults, served, waited_ns, runnable, title }
     }
 
     pub fn watch_title(&mut self) {
@@ -132,10 +136,17 @@ impl Meter {
         usage
     }
 
+    fn count_runnable(&mut self, stat: &Stat) -> u32 {
+        let recent = self.runnable.filter(|(_, reports)| reports * THREADS_PER_REPORT < stat.threads());
+        let (count, reports) = recent.unwrap_or_else(|| (procfs::threads_in(&['R'], self.leader.tid(), stat), 0));
+        self.runnable = Some((count, reports + 1));
+        count
+    }
+
     pub fn report(&mut self, per_call: CoreTimes) -> Report {
         const VIRTUAL_SIZE: usize = 23;
         let (usage, stat) = (self.cpu(), self.leader.live_tid().and_then(Stat::of_process).ok());
-        let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R'], self.leader.tid(), stat));
+        let runnable = stat.as_ref().map_or(0, |stat| self.count_runnable(stat));
         self.reported_faults = stat.as_ref().map_or(self.reported_faults, Stat::minor_faults);
         let calls = std::mem::take(&mut self.new_calls);
         self.served.running_ns += calls * per_call.running_ns;
