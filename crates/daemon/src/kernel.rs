@@ -1,6 +1,7 @@
 //! What roam asks of the kernel, and what becomes of it without. The daemon acts on this list, and `roam doctor` shows it.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +57,13 @@ pub fn features() -> Vec<Feature> {
             has("children"),
             no_move,
             "install a kernel with CONFIG_CHECKPOINT_RESTORE, as distributions' kernels have",
+        ),
+        feature(
+            "writes to read-only pages through /proc",
+            Always,
+            can_force_writes(),
+            no_move,
+            "boot with proc_mem.force_override=always",
         ),
         feature(
             "user namespaces",
@@ -123,6 +131,12 @@ pub fn features() -> Vec<Feature> {
 pub fn lack(need: Need) -> Option<String> {
     let lacking = features().into_iter().find(|feature| feature.need == need && !feature.is_present)?;
     Some(format!("Linux {} lacks {}, so {}; {}", release(), lacking.name, lacking.effect, lacking.remedy))
+}
+
+fn can_force_writes() -> bool {
+    static READ_ONLY: [u8; 1] = [1];
+    let memory = fs::File::options().write(true).open("/proc/self/mem");
+    !memory.is_ok_and(|memory| memory.write_at(&READ_ONLY, READ_ONLY.as_ptr().addr() as u64).is_err())
 }
 
 pub fn release() -> String {
