@@ -8,16 +8,8 @@ A parent sent both to each of 200 busy children. That took 12 s. Before that fix
 ## Cause
 The second `kill` waits until the child is exiting. A held child catches up first, and so they all do that in turn.
 
-## Fix
-A process catches up so that it can set a handler, which cannot save it from SIGKILL. So a SIGKILL that waits ends the catching up, and the child takes the first signal at once.
-The 200 children now take 3 s, or 4 s beside two other labs. The build without the wait took 2 s on the same cores.
+## An attempt that was reverted
+A SIGKILL that waited ended the catching up, and the 200 children took 3 s. But they then [died of a SIGTERM that they would have ignored](held-ignorer-terminated.md).
 
 ## Test
-`tests/cases/second-kill-crawls`.
-It keeps its mark: the waits still add up, and a busy machine may pass its 5 s.
-
-## Cost
-A held child that would have set a handler in time ends by the first signal, as a slow one does natively, and not by SIGKILL.
-
-## What is left
-Any second signal but SIGKILL still waits for the catching up. A victim in `vfork` costs the whole half second.
+`tests/cases/second-kill-crawls`, which is marked.

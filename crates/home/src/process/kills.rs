@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::Process;
 use super::thread::{Thread, Threads};
 use crate::job::Job;
-use crate::record::{Mail, Record};
+use crate::record::Record;
 use crate::trace::containers::is_first_process;
 use crate::trace::disposition::Action;
 
@@ -93,11 +93,6 @@ pub async fn await_earlier_kills(job: &Job, caller: Pid, tid: Pid, args: &[u64; 
     for record in targets(job, tid, args).iter().filter(|record| record.pid != caller) {
         let doom = record.facts.borrow().doom.filter(|(signal, _)| *signal != args[1] as i32);
         while doom.is_some_and(|(_, deadline)| Instant::now() < deadline.into()) && is_alive(record.pid) {
-            if args[1] as i32 == libc::SIGKILL
-                && !std::mem::replace(&mut record.facts.borrow_mut().is_past_saving, true)
-            {
-                record.post(Mail::Holding);
-            }
             tokio::time::sleep(POLL).await;
         }
     }

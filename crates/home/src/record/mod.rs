@@ -158,8 +158,6 @@ pub struct Facts {
     pub aimed_signals: u64,
     /// A signal from the job that is going to end it, and until when a later one waits for that.
     pub doom: Option<(i32, Instant)>,
-    /// A SIGKILL waits behind that signal, so no handler could save it.
-    pub is_past_saving: bool,
     /// The children that run in its memory. They have no record of their own until they exec.
     pub vfork_children: BTreeSet<Pid>,
     /// Its threads have been listed since its last exec, so it must have no spare one.

@@ -234,8 +234,7 @@ impl Process {
         let is_napping =
             is_fatal(action) && is_nap(&tracee, &tracee.registers()?, self.time_owed(action).unwrap_or_default());
         let has_waited = !is_napping && (is_asleep || !is_key && has_listened(&tracee)?);
-        let is_past_saving = self.record.facts.borrow().is_past_saving && !self.catch_up.is_under_way();
-        let is_due = is_past_saving || is_full || has_waited || !can_wait(info, action, group);
+        let is_due = !is_behind || is_full || has_waited || !can_wait(info, action, group);
         if is_due || group != self.pid || !self.begin_catching_up_for(tid, action) {
             if let Some(earlier) = self.catch_up.under_way.as_mut().and_then(|it| it.swap_for_earlier(info)) {
                 tracee.set_signal_info(earlier)?;
@@ -362,7 +361,6 @@ impl Process {
         let (tid, signals, owed) = (it.tid, it.all_signals(), it.owed);
         let lacks_only_a_core = || self.placing.is_held_as_newborn() || self.placing.is_held_for_core_limit();
         let is_over = match &mut it.stage {
-            _ if self.record.facts.borrow().is_past_saving => true,
             // One that placement has let go has a core of its own.
             Stage::Waiting { .. } if it.ticket.is_called() || !self.record.is_held_here() => {
                 it.stage = Stage::running(tid, it.owed);

@@ -198,9 +198,6 @@ impl Process {
             return self.release_all().await;
         }
         self.threads.interrupt(|thread| !thread.is_parked() && !thread.is_held());
-        if self.record.facts.borrow().is_past_saving {
-            self.look_while_held()?;
-        }
         Ok(())
     }
 
