@@ -1,0 +1,16 @@
+# A reload that changes `socket` cuts the daemon off from running jobs
+
+Found by a model testing the operator's tools, at 8b984cf8. Still open; no fix has been tried.
+
+## How it shows
+The check passes and the daemon starts anew. `roam guests` and `roam ps` are then empty. `roam drain --shutdown` exits 0 with the guest still there, and the power-off ends it by SIGPWR.
+`roam confirm-reload` also fails at once, with "no daemon is running", although the reload takes place.
+
+It breaks T1, T8 and M9.
+
+## Cause
+Keepers and runners look for the daemon only at the path in their spec. `confirm_reload` does not wait for a socket that is yet to be made.
+By reading, not run: the unit's `roam drain --shutdown`, `roam-sleep.service` and `before-network-sleeps` know only the default path. So with this setting no shutdown or suspend would move guests off, even without a reload.
+
+## Test
+`tests/cases/reload-moves-socket`, which is expected to fail. It failed 3 of 3 runs, and passes with `CONTROL=1`.
