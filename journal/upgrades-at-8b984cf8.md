@@ -28,6 +28,7 @@ These held too, each in one run:
 
 **Restarts did not hold** for jobs that then need a daemon: see [growth](bugs/growth-after-upgrade.md) and [recovery](bugs/recovery-after-upgrade.md).
 Nor did [a repeated revocation](bugs/revoked-twice-in-upgrade.md) beside a daemon that waits.
+Even with reloads alone, [a reboot of a host](bugs/shutdown-in-upgrade.md) loses a guest that does not fit its home.
 
 ## The command line
 One script ran 121 commands under b1890f55, under 8b984cf8, and with the new command over the old daemon. It covered the commands for researchers and
