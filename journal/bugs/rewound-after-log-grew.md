@@ -1,5 +1,5 @@
-# A rewound process ends by SIGPWR if a file that it has only tested for with `stat` has changed its length between that test and the rewinding
+# A rewound process ends because a log that it tested for had grown before the rewinding
 
-Found by a model that was mending its kind of bug; [rewound-beside-growing-log](rewound-beside-growing-log.md) has the cause, and how far the fix goes.
+Found by a model that was mending its kind of bug; [the rule for rewound processes](../cause-rewound-answers.md) says why it is left.
 
 **Open.** `tests/cases/rewound-after-log-grew` shows it.

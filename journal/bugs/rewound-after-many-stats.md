@@ -6,8 +6,8 @@ Found by a model testing the fix of [rewound-other-status](rewound-other-status.
 
 **Cause.** Only 4,096 lengths were remembered, and one more counted as an effect.
 
-**Fix.** 65,536 are remembered, and further ones are not owed. The first run had no effect, so a newer length is one that a paused process gets natively. A larger limit alone would only have moved the loss.
+**Fix.** 65,536 are remembered. For a time further ones were not owed, which allowed [a wrong result](../cause-rewound-answers.md). Now one more is an effect, and so brings an early image.
 
-**Cost.** Some 10 MB of the keeper's for each image of such a process, and a lookup for each path at a rewinding.
+**Cost.** An estimated 25 MB of the keeper's at that limit, for each image.
 
 **Test.** `tests/cases/rewound-after-many-stats`.

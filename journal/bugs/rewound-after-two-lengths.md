@@ -6,4 +6,6 @@
 
 **Cause.** `Lengths::add` keeps only the latest length, which `keep_outdated` finds up to date.
 
-**Open.** `tests/cases/rewound-after-two-lengths` shows it.
+**Fix.** Each answer is owed, in its order, by [the rule for rewound processes](../cause-rewound-answers.md), which also has the cost.
+
+**Test.** `tests/cases/rewound-after-two-lengths`.

@@ -6,4 +6,8 @@
 
 **Cause.** `is_intact` gives `None` for a longer file, and `review` then forgets the mapping.
 
-**Open.** `tests/cases/rewound-append-hides-write` shows it.
+**Fix.** No mapping is forgotten while it is mapped. The keeper copies a writable one of up to 1 MB at the rewinding, strikes out the bytes that the guest stores, and compares the rest after each change.
+
+**Cost.** Up to 2 MB for each such file. An append ends a process that has changed a larger file, or has stored at home.
+
+**Test.** `tests/cases/rewound-append-hides-write`.

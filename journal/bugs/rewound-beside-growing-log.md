@@ -6,9 +6,6 @@ Found by a model testing the fix of [rewound-other-status](rewound-other-status.
 
 **Cause.** Each length stayed owed until the process had asked as often again, however much later.
 
-**Fix.** Lengths are compared once, at the rewinding, and only those that are out of date then stay owed. Of a file that the first run saw grow, the latest counts.
+**A failed fix.** Lengths were compared only once, at the rewinding. That gave wrong results ([one](rewound-later-length.md), [two](rewound-after-two-lengths.md)), and was undone.
 
-**Test.** `tests/cases/rewound-beside-growing-log`.
-
-**What is left.** A file that grew before the rewinding still ends the process: `tests/cases/rewound-after-log-grew` is expected to fail. Its calls are those of `rewound-other-status`, and nothing shows whether a program uses the length.
-Giving the old length again would satisfy both, and was rejected: a second run that polls less often could see a writer's flag and then a length from before it, as no native run does.
+**Open.** `tests/cases/rewound-beside-growing-log` shows it, and [the rule for rewound processes](../cause-rewound-answers.md) says why it is left.

@@ -6,4 +6,6 @@
 
 **Cause.** `keep_outdated` drops each length that is right at the rewinding.
 
-**Open.** `tests/cases/rewound-later-length` shows it.
+**Fix.** An answer is owed until it has been given again, by [the rule for rewound processes](../cause-rewound-answers.md), which also has the cost. That includes `fstat` and the time of writing.
+
+**Test.** `tests/cases/rewound-later-length`.

@@ -1,5 +1,11 @@
-# A rewound process can get a newer answer on whether a file exists, on its times, or from `fstat`. Once it has stored to shared memory or is at home, it can also load another's newer store, or a rewrite that lengthens the file, through a mapping that it may write
+# A rewound process missed a file that it had found
 
-Found by a model that was mending its kind of bug; [rewound-other-status](rewound-other-status.md) has the cause, and how far the fix goes.
+**Found by** a model that was mending [rewound-other-status](rewound-other-status.md).
 
-**Open.** `tests/cases/rewound-other-answer` shows it.
+**How it showed.** A process found its input by `access`, which was then removed. Once rewound, it ended with status 0 and the result for no input.
+
+**Cause.** Only lengths were owed.
+
+**Fix.** By [the rule for rewound processes](../cause-rewound-answers.md) it may go on asking, but ends at its next effect unless the file has come back.
+
+**Test.** `tests/cases/rewound-other-answer`. Left are [rewound-file-appears](rewound-file-appears.md) and [rewound-other-store](rewound-other-store.md).

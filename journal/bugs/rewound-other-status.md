@@ -11,7 +11,7 @@ Answers to `stat` and `access` are not owed. Hosts give most of them unseen by h
 A writable shared mapping is owed only until the process stores to shared memory or comes home, since its own stores change the file's times just as another's do.
 
 ## Fix
-Each length that `stat` has given for a path is owed (`recovery/lengths.rs`). For a writable mapping the keeper sets an inotify watch: another's `write` raises an event, and the process's own stores do not.
+Each length that `stat` has given for a path is owed (`recovery/findings.rs`). For a writable mapping the keeper sets an inotify watch: another's `write` raises an event, and the process's own stores do not.
 
 ## Test
 `tests/cases/rewound-other-status`.
@@ -19,8 +19,6 @@ Each length that `stat` has given for a path is owed (`recovery/lengths.rs`). Fo
 ## Cost
 Under `--recover`, a threaded guest's `stat` of a plain file goes home: 264 µs against 41, in one run on a busy machine. A process that watches a file grow by `stat` is no longer rewound.
 One that may have stored to a mapped file ends by SIGPWR at another's `write` to it, however much later.
-Both were narrowed afterwards: see [rewound-beside-growing-log](rewound-beside-growing-log.md) and [rewound-stored-file-grows](rewound-stored-file-grows.md).
 
 ## What is left
-Whether a file exists, and its times, are not owed: programs wait for flag files that way, as most of the rewinding cases do, and all would be lost. Nor is `fstat` of an older descriptor, which hosts answer from their cache.
-Another's *store* to a writable mapping cannot be told from the process's own. `tests/cases/rewound-other-answer` shows the first, and is expected to fail.
+See [the rule for rewound processes](../cause-rewound-answers.md), which has replaced this fix.

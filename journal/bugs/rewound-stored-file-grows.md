@@ -4,8 +4,6 @@ Found by a model testing the fix of [rewound-other-status](rewound-other-status.
 
 **Cause.** The append made the keeper compare the file with a hash from before the process's own stores.
 
-**Fix.** A file that grows after the process may have stored to it is no longer owed. Hashing again after each store was rejected, since those at home are not seen.
-
-**Cost.** A rewrite that leaves such a file longer passes for an append, and later writes to it go unnoticed.
+**Fix.** The comparison leaves out the bytes that the process has stored. A first fix no longer owed a file that had grown, which caused [rewound-append-hides-write](rewound-append-hides-write.md). That entry has the limits.
 
 **Test.** `tests/cases/rewound-stored-file-grows`.

@@ -44,6 +44,11 @@ int main(int count, char **words) {
         case 'S': bad = lseek(input, 0, SEEK_SET) < 0; break;
         case 'k': bad = !access("due", F_OK) && rename("due", "saved"); break;
         case 'z': strcpy(text, !stat("input", &status) && status.st_size == 6 ? "first" : "other"); break;
+        case 'Z': strcpy(text, !fstat(input, &status) && status.st_size == 6 ? "first" : "other"); break;
+        case 'i': strcpy(text, !stat("input", &status) && status.st_mtime != 1 ? "first" : "other"); break;
+        case 'v':
+            for (bad = open("mark", O_RDONLY) < 0; !stat("log", &status);) await(".", NULL);
+            break;
         case 'u': bad = utimensat(AT_FDCWD, "input", NULL, 0); break;
         case 'x': bad = truncate("input", 4096); break;
         case 'n': bad = rename("next", "input"); break;

@@ -94,6 +94,14 @@ pub struct Change {
     pub expected: Option<u64>,
 }
 
+impl Change {
+    /// The bytes that have chosen bits.
+    pub fn place(&self) -> Range<u64> {
+        let byte = |at: u32| self.address.saturating_add(at.into());
+        byte(self.bits.trailing_zeros() / 8)..byte(8 - self.bits.leading_zeros() / 8)
+    }
+}
+
 /// What the words that a thread has used last held after that. An access that finds the same again tells it nothing new.
 #[derive(Default)]
 pub struct KnownWords(VecDeque<(u64, u64)>);

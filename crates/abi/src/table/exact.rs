@@ -172,12 +172,17 @@ pub fn reads_link(nr: u64) -> bool {
     [SYS_readlink, SYS_readlinkat].contains(&(nr as i64))
 }
 
-/// Where a call that asks for the status of a path puts that.
-pub fn status_buffer(nr: u64, &[_, second, third, fourth, fifth, _]: &[u64; 6]) -> Option<u64> {
+/// `stat`, `access` and their kin.
+pub fn asks_about_file(nr: u64, args: &[u64; 6]) -> bool {
+    status_buffer(nr, args).is_some() || [SYS_access, SYS_faccessat, SYS_faccessat2].contains(&(nr as i64))
+}
+
+/// Where a call that asks for the status of a file puts that.
+pub fn status_buffer(nr: u64, &[_, second, third, _, fifth, _]: &[u64; 6]) -> Option<u64> {
     match nr as i64 {
-        libc::SYS_stat | libc::SYS_lstat => Some(second),
-        libc::SYS_newfstatat if fourth as i32 & AT_EMPTY_PATH == 0 => Some(third),
-        libc::SYS_statx if third as i32 & AT_EMPTY_PATH == 0 => Some(fifth),
+        libc::SYS_stat | libc::SYS_lstat | libc::SYS_fstat => Some(second),
+        libc::SYS_newfstatat => Some(third),
+        libc::SYS_statx => Some(fifth),
         _ => None,
     }
 }
@@ -187,6 +192,8 @@ pub struct PlainFile {
     pub device: u64,
     pub inode: u64,
     pub len: u64,
+    /// Seconds and nanoseconds.
+    pub modified: (u64, u32),
 }
 
 impl PlainFile {
@@ -201,7 +208,9 @@ impl PlainFile {
             let device = at(offset_of!(stat, st_dev))?;
             (offset_of!(stat, st_mode), device, offset_of!(stat, st_ino), offset_of!(stat, st_size))
         };
-        (at(mode)? as u32 & S_IFMT == S_IFREG).then_some(Self { device, inode: at(inode)?, len: at(len)? })
+        let time = if nr == SYS_statx as u64 { offset_of!(statx, stx_mtime) } else { offset_of!(stat, st_mtime) };
+        let modified = (at(time)?, at(time + 8)? as u32);
+        (at(mode)? as u32 & S_IFMT == S_IFREG).then_some(Self { device, inode: at(inode)?, len: at(len)?, modified })
     }
 }
 

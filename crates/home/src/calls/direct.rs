@@ -393,7 +393,7 @@ impl Loan {
             _ if roam_abi::opens::is_open(nr) => true,
             libc::SYS_pidfd_getfd => true,
             _ if self.may_be_rewound && table::exact::reads_link(nr) => true,
-            _ if self.may_be_rewound && table::exact::status_buffer(nr, args).is_some() => true,
+            _ if self.may_be_rewound && table::exact::asks_about_file(nr, args) => true,
             _ if self.threads.len() > 1 && signalled_thread(packet).is_some() => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),

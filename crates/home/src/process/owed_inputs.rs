@@ -6,24 +6,25 @@ use std::sync::Arc;
 use anyhow::bail;
 use roam_abi::filter::changes_names;
 use roam_abi::opens::Open;
-use roam_abi::table::exact::{jumps, reads_link, status_buffer};
+use roam_abi::table::exact::{PlainFile, asks_about_file, jumps, reads_link, status_buffer};
 use roam_protocol::Pid;
 use roam_protocol::access::Access;
 use roam_protocol::link::Request;
 use roam_protocol::marshal::Packet;
 
 use super::Process;
+use crate::recovery::findings::{Finding, Question};
 use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead};
 use crate::recovery::links::Reading;
 use crate::recovery::own_changes::{self, FileChange};
-use crate::recovery::{Log, descriptors, lengths};
+use crate::recovery::{Log, descriptors, effects};
 
 fn is_missing(result: i64) -> bool {
     [libc::ENOENT, libc::ENOTDIR, libc::EACCES].iter().any(|error| result == -i64::from(*error))
 }
 
 fn is_stored(path: &Path) -> bool {
-    !inputs::is_made_up(path) && !path.starts_with("/dev/fd")
+    path.is_absolute() && !inputs::is_made_up(path) && !path.starts_with("/dev/fd")
 }
 
 impl Process {
@@ -35,7 +36,7 @@ impl Process {
         match Open::of(nr) {
             Some(open) => self.follow_input(tid, open, args, result),
             None if reads_link(nr) => self.follow_link(tid, nr, args, result),
-            None if result == 0 => self.follow_length(tid, nr, args),
+            None if asks_about_file(nr, args) => self.follow_question(tid, nr, args, result),
             None => Ok(()),
         }
     }
@@ -60,18 +61,27 @@ impl Process {
         !self.program.owed_inputs.mapped.is_empty() || !self.program.owed_inputs.is_empty()
     }
 
-    fn follow_length(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
-        let Some(buffer) = status_buffer(nr, args) else { return Ok(()) };
-        let (log, tracee) = (self.log_of_threads(), &self.threads.at(tid)?.tracee);
-        if log.is_none() && self.program.owed_inputs.lengths.is_empty() {
+    fn follow_question(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
+        let (log, tracee) = (self.log_of_threads().filter(|_| result == 0), &self.threads.at(tid)?.tracee);
+        let owed = &mut self.program.owed_inputs.findings;
+        if log.is_none() && owed.is_empty() || result != 0 && !is_missing(result) {
             return Ok(());
         }
-        let path = inputs::named_paths(tracee, nr, args).pop().filter(|path| is_stored(path));
-        let Some((path, (file, len))) = path.zip(lengths::in_answer(tracee, nr, buffer)?) else { return Ok(()) };
-        if !self.program.owed_inputs.lengths.settle(&path, file, len) {
-            return self.lose_for_input(&path);
+        let buffer = status_buffer(nr, args).filter(|_| result == 0);
+        let status = buffer.map(|buffer| tracee.read(buffer, size_of::<libc::stat>())).transpose()?;
+        let file = status.and_then(|status| PlainFile::in_status(nr, &status));
+        let path =
+            inputs::named_paths(tracee, nr, args).pop().or_else(|| inputs::from_root(tracee, args, Some(0), b""));
+        let Some(question) = path.filter(|path| is_stored(path)).map(|path| Question::new(path, nr, args)) else {
+            return Ok(());
+        };
+        if result != 0 {
+            owed.note_miss(question);
+        } else if owed.settle(&question, file.as_ref()) {
+            log.inspect(|log| log.effects().note_finding(&question, Finding::of(file.as_ref())));
+        } else {
+            return self.lose_for_input(&question.path);
         }
-        log.filter(|_| len > 0).inspect(|log| log.effects().note_length(&path, len));
         Ok(())
     }
 
@@ -149,20 +159,28 @@ impl Process {
         if !self.is_owed_anything() {
             return Ok(());
         }
+        let has_effect = self.recovery.start.as_ref().is_none_or(|start| start.log.effects().origin().is_none());
+        self.check_missed_files(has_effect)?;
         Box::pin(self.review_inputs()).await?;
-        let may_store = match request {
+        let mapped = &mut self.program.owed_inputs.mapped;
+        match request {
             Request::Packet(call) => {
+                call.has_buffer_in_place().then(|| mapped.note_unseen_stores());
                 Box::pin(self.expect_call(Pid(self.any_thread()?.tid()), call.nr(), call.args(), Some(call))).await?;
-                call.has_buffer_in_place()
             }
-            Request::Access(Access::Read(_), _) => false,
-            Request::Access(Access::Word(change), _) => change.bits != 0,
-            other => matches!(other, Request::Access(..)),
-        };
-        if may_store {
-            self.program.owed_inputs.mapped.note_stores();
+            Request::Access(Access::Read(_), _) => {}
+            Request::Access(Access::Word(change), _) if change.bits == 0 => {}
+            Request::Access(Access::Word(change), _) => mapped.note_store(&change.place()),
+            Request::Access(Access::Write(places, _), _) => places.iter().for_each(|place| mapped.note_store(place)),
+            Request::Access(..) => mapped.note_unseen_stores(),
+            _ => {}
         }
         Ok(())
+    }
+
+    fn check_missed_files(&mut self, has_effect: bool) -> anyhow::Result<()> {
+        let missed = self.program.owed_inputs.findings.missed().filter(|_| has_effect);
+        missed.map_or(Ok(()), |path| self.lose_for_input(&path))
     }
 
     /// The same for a thread that is entering a call at home. If that fails, the call is not made.
@@ -172,9 +190,11 @@ impl Process {
         }
         let tracee = self.thread(tid)?.tracee.clone();
         let call = tracee.registers()?;
+        let skip = |_: &anyhow::Error| _ = tracee.set_registers(call.outside_call());
+        self.check_missed_files(!effects::tells_nothing(call.orig_rax, &call.args())).inspect_err(skip)?;
         self.waive_changed_names(tid, call.orig_rax, &call.args()).await?;
-        self.program.owed_inputs.mapped.note_stores();
-        Box::pin(self.review_inputs()).await.inspect_err(|_| _ = tracee.set_registers(call.outside_call()))?;
+        self.program.owed_inputs.mapped.note_unseen_stores();
+        Box::pin(self.review_inputs()).await.inspect_err(skip)?;
         Box::pin(self.expect_call(tid, call.orig_rax, &call.args(), None)).await
     }
 
@@ -218,7 +238,7 @@ impl Process {
     fn lose_for_input(&mut self, path: &Path) -> anyhow::Result<()> {
         self.program.owed_inputs = OwedInputs::default();
         self.lose(format!(
-            "it was rewound after the loss of its host; {}, which it had read, has changed since",
+            "it was rewound after the loss of its host; {}, which it had looked at, has changed since",
             path.display()
         ));
         bail!("it has ended")

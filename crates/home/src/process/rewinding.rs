@@ -2,6 +2,9 @@
 //!
 //! That is for threads that race, whose replay goes another way. It is allowed only while the process has had no effect
 //! (`recovery::effects`). To everybody, itself included, it has then merely stood still since the image.
+//!
+//! But others may have seen how far it had got, by its open files for one, and have then changed what it had looked at. So the
+//! second run is *owed* all that the first had found in files. It has no effect after finding anything else, and ends instead.
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -119,13 +122,11 @@ impl Process {
         }
         let is_seen = self.job.watches_reads.get() && !(paths.is_empty() && reads.is_empty());
         (!is_seen && paths.add_all(&earlier.paths) && links.add_all(&earlier.links)).then_some(())?;
-        let mut lengths = log.effects().lengths();
-        lengths.add_all(&earlier.lengths);
-        lengths.keep_outdated(&task).await;
+        let findings = log.effects().take_findings().owe(earlier.findings.clone());
         reads.extend(earlier.reads.iter().filter(|read| origin.descriptors.kind(read.descriptor).is_some()));
         let (copies, may_read) = (&self.role.deputy()?.copies, !self.job.watches_reads.get());
         let mapped = OwedMappings::confirm(&task, &self.job.files, origin.mapped.clone(), copies, may_read).await?;
-        let mut owed = OwedInputs { paths, reads, links, lengths, mapped };
+        let mut owed = OwedInputs { paths, reads, links, findings, mapped };
         owed.distrust_positions(has_jumped);
         let open = owed.reads.iter().map(|it| Some((task.descriptor_place(it.descriptor).ok()?.into(), it.version)));
         let (pipes, pid) = (origin.pipes.clone(), self.pid);

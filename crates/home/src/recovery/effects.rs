@@ -12,7 +12,7 @@ use libc::*;
 use roam_abi::cpu::SignalInfo;
 use roam_abi::filter::exposure;
 use roam_abi::opens::{Open, is_open};
-use roam_abi::table;
+use roam_abi::table::{self, Duty, Route};
 use roam_os::tracee::Wakeup;
 use roam_protocol::Pid;
 use roam_protocol::access::Access;
@@ -22,9 +22,9 @@ use roam_protocol::marshal::Packet;
 use tokio::time::Instant;
 
 use super::descriptors::{Descriptors, Kind};
+use super::findings::{Finding, Findings, Question};
 use super::inputs::Inputs;
 use super::jvm_counters::JvmCounters;
-use super::lengths::Lengths;
 use super::links::{Links, Reading};
 use super::mapped_inputs::MappedInput;
 use super::own_pipes::OwnPipes;
@@ -89,7 +89,7 @@ struct Footprint {
     read: HashSet<i32>,
     inputs: Inputs,
     links: Links,
-    lengths: Lengths,
+    findings: Findings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -140,8 +140,8 @@ impl Effects {
         self.stored.links.clone()
     }
 
-    pub fn lengths(&self) -> Lengths {
-        self.stored.lengths.clone()
+    pub fn take_findings(&mut self) -> Findings {
+        std::mem::take(&mut self.stored.findings)
     }
 
     pub fn has_jumped(&self, descriptor: i32) -> bool {
@@ -239,6 +239,7 @@ impl Effects {
 
     pub fn note_input(&mut self, path: &Path, name: &Path, version: Version) {
         self.judge("the opening of a file that has changed", |footprint| {
+            footprint.findings.note_step();
             footprint.latest_effect.is_none() && !footprint.inputs.add(path, name, version)
         });
     }
@@ -249,17 +250,16 @@ impl Effects {
         });
     }
 
-    pub fn note_length(&mut self, path: &Path, len: u64) {
-        for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
-            if footprint.latest_effect.is_none() {
-                footprint.lengths.add(path, len, 1);
-            }
-        }
+    pub fn note_finding(&mut self, question: &Question, finding: Finding) {
+        self.judge("too many questions about files", |footprint| {
+            footprint.latest_effect.is_none() && !footprint.findings.add(question, finding)
+        });
     }
 
     /// Its host has answered reads, and does not say through which descriptors.
     pub fn note_cached_reads(&mut self) {
         for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
+            footprint.findings.note_step();
             footprint.read.extend(footprint.origin.descriptors.read_only_files());
         }
     }
@@ -293,6 +293,15 @@ const QUESTIONS: [i64; 46] = [
     SYS_nanosleep, SYS_clock_nanosleep, SYS_pause, SYS_rt_sigsuspend, SYS_rt_sigpending,
 ];
 
+/// Whether a call at home, where no footprint is kept, can tell nobody what the process has computed.
+pub fn tells_nothing(nr: u64, args: &[u64; 6]) -> bool {
+    let is_inward = matches!(table::route(nr, args), Route::Body | Route::Runner(Duty::Futex | Duty::SigReturn));
+    let only_takes = is_read(nr) || Open::of(nr).is_some_and(|open| open.only_reads(args));
+    is_inward
+        || only_takes
+        || QUESTIONS.iter().chain(&[SYS_close, SYS_lseek, SYS_restart_syscall]).any(|it| *it == nr as i64)
+}
+
 impl Footprint {
     fn new(origin: Option<Origin>) -> Self {
         let latest_effect = origin.is_none().then(Instant::now);
@@ -304,7 +313,7 @@ impl Footprint {
             read: HashSet::new(),
             inputs: Inputs::default(),
             links: Links::default(),
-            lengths: Lengths::default(),
+            findings: Findings::default(),
         }
     }
 
@@ -329,6 +338,10 @@ impl Footprint {
         let kind = self.kind(first);
         if kind.is_some() && is_read(packet.nr()) {
             self.read.insert(first);
+        }
+        let is_file = kind.map_or(!self.inputs.is_empty(), |kind| matches!(kind, Kind::OwnFile(_) | Kind::File));
+        if is_file && (is_read(packet.nr()) || table::exact::jumps(packet.nr(), args)) {
+            self.findings.note_step();
         }
         // What it has opened is seen from its result.
         if let Some(open) = Open::of(packet.nr()) {

@@ -18,7 +18,7 @@ use roam_os::task::Task;
 use roam_os::tracee::Tracee;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, openat2};
 
-use super::lengths::Lengths;
+use super::findings::OwedFindings;
 use super::links::Links;
 use super::mapped_inputs::OwedMappings;
 use crate::files::mapped::{Identity, Version};
@@ -44,7 +44,7 @@ pub struct OwedInputs {
     pub paths: Inputs,
     pub reads: Vec<OwedRead>,
     pub links: Links,
-    pub lengths: Lengths,
+    pub findings: OwedFindings,
     pub mapped: OwedMappings,
 }
 
@@ -64,7 +64,7 @@ impl OwedInputs {
 
     /// Whether it is not enough to see the process's opens and its changes of names.
     pub fn need_every_call(&self) -> bool {
-        !(self.reads.is_empty() && self.links.is_empty() && self.lengths.is_empty()) || self.mapped.need_every_call()
+        !(self.reads.is_empty() && self.links.is_empty() && self.findings.is_empty()) || self.mapped.need_every_call()
     }
 
     /// Only their close settles the reads from these descriptors.
@@ -77,13 +77,13 @@ impl OwedInputs {
         let is_affected = |path: &Path| path.starts_with(changed) || changed.parent() == Some(path);
         self.paths.0.retain(|path, input| !is_affected(path) && !is_affected(&input.name));
         self.links.waive_under(changed);
-        self.lengths.waive_under(changed);
+        self.findings.waive_under(changed);
     }
 
     /// The owed paths, and the folders on their way, that end in this name.
     pub fn steps_named(&self, name: &OsStr) -> HashSet<PathBuf> {
         let opened = self.paths.0.iter().flat_map(|(path, input)| [path, &input.name]);
-        let steps = opened.chain(self.links.paths()).chain(self.lengths.paths()).flat_map(|path| path.ancestors());
+        let steps = opened.chain(self.links.paths()).chain(self.findings.paths()).flat_map(|path| path.ancestors());
         steps.filter(|step| step.file_name() == Some(name)).map(Path::to_owned).collect()
     }
 
@@ -91,11 +91,11 @@ impl OwedInputs {
     pub fn waive(&mut self, file: Identity, keeps_bytes: bool) {
         self.reads.retain(|read| read.version.identity != file);
         self.paths.0.retain(|_, input| input.version.identity != file);
+        self.findings.waive(file);
         if keeps_bytes {
             self.mapped.waive_times(file);
         } else {
             self.mapped.waive(file);
-            self.lengths.waive(file);
         }
     }
 

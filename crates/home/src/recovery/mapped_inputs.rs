@@ -1,13 +1,14 @@
 //! The files that a process maps at its image. To map or unmap one later is an effect.
 //!
 //! Nothing shows which bytes it has loaded. So it is rewound only if all are unchanged, and is owed them until it unmaps them.
-//! A file that has only been touched, or has grown, still has those bytes.
+//! A file that has only been touched, or has grown, still has those bytes. Those that the process has stored itself are no longer owed.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,6 +29,8 @@ use crate::files::sources::Source;
 const ONLY_MEMORY: [&str; 5] = ["/dev/zero", "/dev/shm/sem.", "/memfd:", "/SYSV", "/tmp/hsperfdata_"];
 /// Of a file that has no hash yet. Its process waits for that.
 const MOST_HASHED_BYTES: u64 = 256 << 20;
+/// Of a file that takes the process's stores. It is compared again whenever one of those dirties a page.
+const MOST_COPIED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub struct MappedInput {
@@ -36,14 +39,44 @@ pub struct MappedInput {
     /// With which it was last known to have its bytes.
     stamp: Option<Stamp>,
     bytes: Option<FileId>,
-    /// Whether the process's own stores can change the file, and whether it may have made any.
+    /// Whether the process's own stores can change the file, and whether it may have made any that are not noted in a `copy`.
     takes_stores: bool,
     has_stores: bool,
+    copy: Option<OwedBytes>,
     /// Stores change its times just as another's `write` does, but raise no event.
     writes: Option<Arc<Tripwire>>,
     /// Of one of its mappings, as /proc shows them.
     range: Range<u64>,
     inode: u64,
+}
+
+/// A file's contents at the rewinding, without the bytes that the process has stored since.
+#[derive(Clone)]
+struct OwedBytes {
+    bytes: Vec<Option<u8>>,
+    /// The addresses of its shared mappings, each with its offset in the file.
+    views: Vec<(Range<u64>, u64)>,
+}
+
+impl OwedBytes {
+    async fn of(process: &Task, file: &Mapped, len: u64, inode: u64) -> Option<Self> {
+        let regions = maps::list(process.tid()).ok()?.into_iter().filter(|it| it.shared && it.inode == inode);
+        let views = regions.map(|region| (region.range, region.offset)).collect();
+        Some(Self { bytes: contents(file, len).await.ok()?.into_iter().map(Some).collect(), views })
+    }
+
+    fn note_store(&mut self, place: &Range<u64>) {
+        let len = self.bytes.len() as u64;
+        for (view, offset) in &self.views {
+            let in_file = |address: u64| (address.clamp(view.start, view.end) - view.start + offset).min(len) as usize;
+            self.bytes.get_mut(in_file(place.start)..in_file(place.end)).unwrap_or_default().fill(None);
+        }
+    }
+
+    async fn are_in(&self, file: &Mapped) -> bool {
+        let now = contents(file, self.bytes.len() as u64).await;
+        now.is_ok_and(|now| self.bytes.iter().zip(now).all(|(owed, now)| owed.is_none_or(|owed| owed == now)))
+    }
 }
 
 #[derive(Default)]
@@ -85,8 +118,8 @@ impl MappedInput {
         let (_, version) = file_at(process, &region.range)?;
         let (name, range, inode) = (PathBuf::from(&region.name), region.range.clone(), region.inode);
         let (identity, stamp) = (version.identity, Some(version.stamp()));
-        let (bytes, takes_stores, has_stores, writes) = Default::default();
-        Ok(Self { name, identity, stamp, bytes, takes_stores, has_stores, writes, range, inode })
+        let (bytes, takes_stores, has_stores, copy, writes) = Default::default();
+        Ok(Self { name, identity, stamp, bytes, takes_stores, has_stores, copy, writes, range, inode })
     }
 
     /// For one that may have changed. `None` if it is no longer mapped.
@@ -119,21 +152,20 @@ impl MappedInput {
         let is_named = self.bytes.is_some();
         if let Some(stamp) = self.stamp.filter(|stamp| may_read && !is_named && stamp.len <= MOST_HASHED_BYTES) {
             self.bytes = first_bytes(&file, stamp.len, Audience::Everyone).await.ok();
+            if self.takes_stores && stamp.len <= MOST_COPIED_BYTES {
+                self.copy = OwedBytes::of(process, &file, stamp.len, self.inode).await;
+            }
         }
         let stamp = file.servers_version().await.ok()?.stamp();
         (is_named || self.stamp == Some(stamp)).then_some(())
     }
 
-    /// `None` if it is no longer mapped, or nothing could tell another's change from the process's own.
+    /// `None` if it is no longer mapped.
     async fn is_intact(&mut self, process: &Task, files: &Files) -> Option<bool> {
         let (place, now) = self.find(process)?;
-        if self.stamp == Some(now.stamp()) || self.has_stores && !self.writes.as_ref()?.is_tripped() {
+        if self.stamp == Some(now.stamp()) || self.has_stores && self.writes.as_ref().is_some_and(|it| !it.is_tripped())
+        {
             return Some(true);
-        }
-        // The event may be that of an append, and its own stores would spoil the comparison.
-        let known_len = self.stamp.map(|stamp| stamp.len).or(self.bytes.map(|id| id.len));
-        if self.has_stores && known_len.is_some_and(|len| now.len > len) {
-            return None;
         }
         let (Some(id), Ok(file)) = (self.bytes, Mapped::of_input(&files.servers, &File::from(place))) else {
             return Some(false);
@@ -141,7 +173,11 @@ impl MappedInput {
         // In this order, so that a change during the comparison is noticed at the next look.
         self.stamp = Some(now.stamp()).filter(|_| now.rest_of_tick().is_none());
         let is_owed = self.owe(process, files, false).await.is_some();
-        Some(is_owed && first_bytes(&file, id.len, id.audience).await.is_ok_and(|found| found == id))
+        let has_bytes = match &self.copy {
+            Some(copy) => copy.are_in(&file).await,
+            None => first_bytes(&file, id.len, id.audience).await.is_ok_and(|found| found == id),
+        };
+        Some(is_owed && has_bytes)
     }
 }
 
@@ -181,8 +217,18 @@ impl OwedMappings {
         self.files.retain(|input| input.identity != file || input.bytes.is_some() && !input.has_stores);
     }
 
-    /// The process may be storing to shared memory.
-    pub fn note_stores(&mut self) {
+    /// The process is about to store at these addresses.
+    pub fn note_store(&mut self, place: &Range<u64>) {
+        for input in &mut self.files {
+            match &mut input.copy {
+                Some(copy) => copy.note_store(place),
+                None => input.has_stores = input.takes_stores,
+            }
+        }
+    }
+
+    /// The process may be storing anywhere in shared memory.
+    pub fn note_unseen_stores(&mut self) {
         self.files.iter_mut().for_each(|input| input.has_stores = input.takes_stores);
     }
 
@@ -207,6 +253,12 @@ fn is_file(region: &Region) -> bool {
 
 async fn first_bytes(file: &Mapped, len: u64, audience: Audience) -> io::Result<FileId> {
     let reading = file.with_open(move |opened| Ok(Blob::of(Place::file(opened, len), audience)?.id));
+    file.server.unless_stalled(len, reading).await
+}
+
+async fn contents(file: &Mapped, len: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    let reading = file.with_open(move |opened| opened.read_exact_at(&mut bytes, 0).map(|()| bytes));
     file.server.unless_stalled(len, reading).await
 }
 

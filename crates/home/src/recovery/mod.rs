@@ -4,9 +4,9 @@
 
 pub mod descriptors;
 pub mod effects;
+pub mod findings;
 pub mod inputs;
 pub mod jvm_counters;
-pub mod lengths;
 pub mod links;
 pub mod mapped_inputs;
 pub mod own_changes;

@@ -60,7 +60,7 @@ pub async fn waive_name(owed: &mut OwedInputs, process: &Task, changed: PathBuf)
     };
     let (folder, file, aliases) = in_root(process, look).await??;
     aliases.iter().for_each(|alias| owed.waive_name(alias));
-    file.inspect(|file| owed.lengths.waive(*file));
+    file.inspect(|file| owed.findings.waive(*file));
     owed.waive(folder, false);
     Some(())
 }
@@ -69,10 +69,7 @@ fn identity(root: &File, path: &Path, flags: OFlags) -> Option<Identity> {
     Identity::of(find(root, path, flags).ok()?).ok()
 }
 
-pub(super) async fn in_root<T: Send + 'static>(
-    process: &Task,
-    look: impl FnOnce(&File) -> T + Send + 'static,
-) -> Option<T> {
+async fn in_root<T: Send + 'static>(process: &Task, look: impl FnOnce(&File) -> T + Send + 'static) -> Option<T> {
     let root = process.follow("root").ok()?;
     timeout(SERVER_PATIENCE, spawn_blocking(move || look(&root))).await.ok()?.ok()
 }

@@ -64,7 +64,7 @@ impl Process {
         // Its last seeks on the host may not have been heard of.
         self.program.owed_inputs.distrust_positions(|_| was_away);
         if !was_away {
-            self.program.owed_inputs.mapped.note_stores();
+            self.program.owed_inputs.mapped.note_unseen_stores();
         }
         let unshared = match self.record.live() {
             None => return self.survey_descriptors(true),

@@ -208,6 +208,7 @@ impl Body {
                 let to = [0, from, file.len].get(whence as usize)?.checked_add_signed(offset)?;
                 (to <= file.len.max(ALWAYS_SEEKABLE)).then_some((to as i64, Some(to)))?
             }
+            FileCall::Status(_) if self.may_be_rewound() => return None,
             FileCall::Status(address) => thread.write_words(address, &file.status).ok().map(|()| (0, None))?,
             FileCall::Terminal => (-i64::from(libc::ENOTTY), None),
         };

@@ -1,7 +1,7 @@
 //! Calls that only ask, about a path or about the caller. The runner answers them from the leased view, or else repeats what the
 //! deputy has said to the same packet under leases.
 
-use roam_abi::table::exact::{PlainFile, reads_link, status_buffer};
+use roam_abi::table::exact::{asks_about_file, reads_link};
 use roam_abi::table::{self, Arg};
 use roam_image::window::Window;
 use roam_os::seccomp::Notice;
@@ -115,6 +115,11 @@ impl Body {
         Ok(*self.thread(tid)?.scopes.own.get_or_insert_with(|| session.cache.borrow_mut().answers.new_thread_scope()))
     }
 
+    /// For that, home has to know what the process has found out about files.
+    pub fn may_be_rewound(&self) -> bool {
+        self.session.is_logged && self.threads.len() > 1
+    }
+
     /// Writes its outputs, and logs it. Returns false if the call has to go home after all.
     fn give_answer(
         &mut self,
@@ -124,12 +129,8 @@ impl Body {
         answer: &Answer,
         is_leased: bool,
     ) -> bool {
-        // Threads may be rewound, and for that home has to know the links and the lengths that they have been told.
-        let is_owed = match status_buffer(notice.nr, &notice.args) {
-            Some(_) => PlainFile::in_status(notice.nr, answer.outputs.bytes()).is_some(),
-            None => reads_link(notice.nr) && answer.result > 0,
-        };
-        if self.session.is_logged && self.threads.len() > 1 && is_owed {
+        let is_owed = (asks_about_file(notice.nr, &notice.args) || reads_link(notice.nr)) && answer.result >= 0;
+        if self.may_be_rewound() && is_owed {
             return false;
         }
         let memory = self.threads.get(&tid).map(|thread| Window { thread: thread.tracee(), regions: None });

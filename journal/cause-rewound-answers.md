@@ -1,0 +1,33 @@
+# What a rewound process is owed
+
+## The problem
+[A rewinding](cause-racing-threads.md) equals a pause only if nobody has seen the first run. But a user can see an open file in `/proc`, conclude that the process is past its `stat`, and change the input.
+Three patches for that each brought a death or a wrong result, since each decided for one form of the change.
+
+## The rule
+**The second run finds all that the first had found in files, in the same order and as often. Otherwise it has no further effect, and ends by SIGPWR.** It makes no difference when or how a file has changed.
+
+| exception | why no witness can object |
+|---|---|
+| the process's own changes | the first run had no effect, so it had not got there |
+| a question that it was still repeating, with no open or read since | nothing shows how often it has asked. This keeps a wait for a lock file or for a length alive |
+| a file that has gone may be asked for until it is back | without an effect, those questions are as unseen as a pause |
+
+A single question is owed even with no open after it, since CPU time and memory show progress too.
+
+## Why a log that grows still ends the process
+`rewound-other-status` and `rewound-after-log-grew` make the same `stat`, open the same mark, and meet the same append. So do the second form of `rewound-later-length` and `rewound-beside-growing-log`.
+In each pair one program uses the length and the other does not, which no call shows. The new length is wrong for the first, and an end is a needless death for the second. Only the old length would suit both.
+
+The old length is wrong in turn once the second run has read a clock or found a writer's flag, since it is then older than those, and that needs no witness. Racing runtimes read clocks all the time.
+So an exact form of it would save the test programs and hardly any real one. It was not built.
+
+## What is left
+- **A file that appears** (`rewound-file-appears`). The rule would owe its absence too. But `rewound-stored-file-grows` and `rewound-append-hides-write` demand that a second run acts on a flag that the first had missed before it opened its mark, which no native run does.
+  Any program that looks for a stop file between two inputs would die of it as well. Times of empty files and folders are left out for the same reason: flags are touched and made anew.
+- **Another's store** (`rewound-other-store`) cannot be told from the process's own at home, or in a file too large to copy.
+- **A mapped file is owed until it is unmapped** (`rewound-stored-file-written`), since nothing says when the second run has loaded all again.
+
+## Cost
+Under `--recover`, each successful `stat`, `fstat` and `access` of a threaded guest goes home. For `stat` that was once measured at 264 µs against 41.
+A process that had waited for a file to go or to grow, and has opened or read one since, ends if it is rewound to before that wait.
