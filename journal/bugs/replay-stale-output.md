@@ -26,7 +26,7 @@ Protocol: a packet has a new kind of watch. Under `--recover` a reply and its en
 
 ## What is left
 Old bytes still count where the result does not tell what was written: `recv` with `MSG_TRUNC`, `msgrcv` with `MSG_COPY`, the old `getdents`, `syslog`, `sched_getattr`, `name_to_handle_at`, `PR_GET_AUXV`, `SIOCGIFCONF`, `FS_IOC_GETVERSION`, the calls about
-security modules, and any call that also has a bad pointer. So does the padding of a real input. That can cost a recovery, but no answer.
+security modules, and any call that also has a bad pointer. So does the padding of [most](replay-differs-at-fcntl.md) real inputs. That can cost a recovery, but no answer.
 
 ## Attacks
 A second reader made calls into 70 buffers that held zeros in the first run and another byte in the replay: waits, interrupted sleeps and polls, a poll of 1,000 descriptors, truncated control messages, `recvmmsg`, short addresses, socket options, `ioctl`s and System V's

@@ -15,4 +15,4 @@ From each image on, inotify reports opens and closes of those pipes. Before a re
 `tests/cases/rewound-reached-pipe`.
 
 ## Cost, and what is left
-A watch for each such pipe, and up to half a second for each rewinding. Not noticed are `pidfd_getfd` of an event counter, and a holder from before the image who is root, or beyond the search's 1,024 descriptors for each process and 65,536 in all.
+A watch for each such pipe, and up to half a second for each rewinding. Neither finds one who came by `pidfd_getfd`, nor a holder from before the image who is root, or beyond the search's 1,024 descriptors for each process and 65,536 in all. See [rewound-taken-pipe](rewound-taken-pipe.md).

@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -60,6 +61,8 @@ int main(int count, char **words) {
         case 'm': mapping = mmap(NULL, 5, PROT_READ, MAP_PRIVATE, input, 0); break;
         case 'X': mapping = mmap(NULL, 5, PROT_READ | PROT_EXEC, MAP_PRIVATE, input, 0); break;
         case 'P': bad = pipe((int[2]){}); break;
+        case 'E': bad = eventfd(0, 0) != 3; break;
+        case 'b': bad = write(4, "bytes\n", 6) != 6; break;
         case 'a': strcpy(text, access("input", F_OK) ? "other" : "first"); break;
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;

@@ -16,4 +16,10 @@ take_steps() {
     rm "$N0_HOME/go"
 }
 
+# intrude STATEMENT: runs that in Python, where `taken(N)` gives a descriptor of the process by `pidfd_getfd`.
+intrude() {
+    on n0 0 python3 -c "import ctypes, os; taken = lambda it: ctypes.CDLL(None).syscall(438, os.pidfd_open($pid), it, 0); $1" ||
+        broken "cannot $1"
+}
+
 compile n0 rewound-steps -pthread

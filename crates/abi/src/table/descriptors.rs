@@ -18,11 +18,15 @@ const NO_CONTEXT: Rule<Entry> = home("works on a queue in the process's own memo
 const F_DUPFD_QUERY: u32 = 1027;
 const F_CREATED_QUERY: u32 = 1028;
 
+/// Programs seldom clear its padding, or the `l_pid` that only a lock of an open file description looks at.
+const LOCK: Record = Record { unread: &[(4, 4, Written::Never), (24, 8, Written::Never)], ..Record::of::<flock>(&[]) };
+
 const FCNTL: Rule<Entry> = cases! {
-    is!(1: F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_GETOWN, F_SETOWN, F_GETSIG, F_SETSIG,
-        F_GETLEASE, F_SETLEASE, F_NOTIFY, F_GETPIPE_SZ, F_SETPIPE_SZ, F_ADD_SEALS, F_GET_SEALS, F_DUPFD_QUERY,
-        F_CREATED_QUERY) => deputy(&[Fd, Int, Int]),
-    is!(1: F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW) => deputy(&[Fd, Int, reads::<flock>()]),
+    is!(1: F_GETFD, F_GETFL, F_GETOWN, F_GETSIG, F_GETLEASE, F_GETPIPE_SZ, F_GET_SEALS, F_CREATED_QUERY) => deputy(&[Fd, Int]),
+    is!(1: F_DUPFD, F_DUPFD_CLOEXEC, F_SETFD, F_SETFL, F_SETOWN, F_SETSIG, F_SETLEASE, F_NOTIFY, F_SETPIPE_SZ,
+        F_ADD_SEALS, F_DUPFD_QUERY) => deputy(&[Fd, Int, Int]),
+    is!(1: F_SETLK, F_SETLKW) => deputy(&[Fd, Int, one(&LOCK)]),
+    is!(1: F_OFD_SETLK, F_OFD_SETLKW) => deputy(&[Fd, Int, reads::<flock>()]),
     is!(1: F_GETLK, F_OFD_GETLK) => deputy(&[Fd, Int, updates::<flock>()]),
     is!(1: F_SETOWN_EX) => deputy(&[Fd, Int, reads::<f_owner_ex>()]),
     is!(1: F_GETOWN_EX) => deputy(&[Fd, Int, overwrites::<f_owner_ex>()]),

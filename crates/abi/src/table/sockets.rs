@@ -33,11 +33,14 @@ const NAME_BYTES: Len = field(NAME_LEN, Width::Int).at_most(MAX_ADDRESS);
 const CONTROL_BYTES: Len = field(CONTROL_LEN, Width::Long);
 const VECTOR_COUNT: Len = field(offset_of!(msghdr, msg_iovlen), Width::Long).at_most(MAX_VECTORS);
 
-const SENT: Record = Record::of::<msghdr>(&[
-    (NAME, In(NAME_BYTES)),
-    (CONTROL, In(CONTROL_BYTES)),
-    (VECTORS, Records(VECTOR_COUNT, &VECTOR_IN)),
-]);
+const SENT: Record = Record {
+    unread: &[(NAME_LEN + 4, 4, Never), (FLAGS, 8, Never)],
+    ..Record::of::<msghdr>(&[
+        (NAME, In(NAME_BYTES)),
+        (CONTROL, In(CONTROL_BYTES)),
+        (VECTORS, Records(VECTOR_COUNT, &VECTOR_IN)),
+    ])
+};
 const RECEIVED: Record = Record {
     updated: &[(NAME_LEN, 4), (CONTROL_LEN, 8), (FLAGS, 4)],
     unread: &[(NAME_LEN + 4, 4, Never), (FLAGS, 4, OnSuccess), (FLAGS + 4, 4, Never)],

@@ -99,7 +99,7 @@ impl Process {
                 return Ok(None);
             } else if let (Some(_), Progress::Done(result)) = (&slot.posted, slot.progress(&thread.tracee.registers()?))
             {
-                log.effects().note_result(*tid, result);
+                log.effects().note_result(*tid, result, &[]);
             }
         }
         let (origin, leader) = (log.effects().origin(), self.any_thread()?);
@@ -160,7 +160,7 @@ impl Process {
             put_nudge_back(&thread.tracee, thread.group, then.is_nudge_pending).await?;
         }
         let (leader, mut script) = (self.any_thread()?, Script::default());
-        origin.descriptors.put_back(&leader.task()?, &mut script)?;
+        origin.descriptors.put_back(&leader.task()?, log.effects().take_balance(), &mut script)?;
         script.run(&leader).await?;
         origin.jvm_counters.iter().try_for_each(|counters| counters.put_back(&leader))?;
         // The call for which it was to come home has not been made yet.

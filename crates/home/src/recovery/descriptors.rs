@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::FileType;
 
 use super::inputs::{OwedRead, cached_version, is_made_up, position};
+use super::own_pipes::{Balance, Channel};
 use crate::files::mapped::Version;
 
 /// An epoll set has a line of some 100 bytes for each descriptor.
@@ -39,7 +40,7 @@ pub enum Kind {
     OwnFile(u64),
     File,
     /// An empty pipe or event counter that no other process has. Runtimes wake their own threads through these.
-    OwnChannel,
+    OwnChannel(Channel),
     /// An epoll set that reports a descriptor for as long as that is ready.
     LevelPoll,
     Other,
@@ -77,7 +78,9 @@ impl Descriptors {
             };
             let kind = match file_type(process, number)? {
                 _ if name == "anon_inode:[eventpoll]" && has_only_levels(&text) => Kind::LevelPoll,
-                _ if !shared.include(&name) && is_empty() => Kind::OwnChannel,
+                _ if !shared.include(&name) && is_empty() => {
+                    Kind::OwnChannel(if name.starts_with("pipe:") { Channel::Pipe } else { Channel::Counter })
+                }
                 _ if !name.starts_with('/') || is_made_up(name.as_ref()) => Kind::Other,
                 FileType::RegularFile if unshared.contains(&number) => Kind::OwnFile(info.number("pos", 10)),
                 FileType::RegularFile => Kind::File,
@@ -108,7 +111,7 @@ impl Descriptors {
     }
 
     pub fn own_channels(&self) -> impl Iterator<Item = i32> {
-        self.kinds.iter().filter(|(_, kind)| **kind == Kind::OwnChannel).map(|(number, _)| *number)
+        self.kinds.iter().filter(|(_, kind)| matches!(kind, Kind::OwnChannel(_))).map(|(number, _)| *number)
     }
 
     pub fn read_only_files(&self) -> impl Iterator<Item = i32> {
@@ -136,7 +139,7 @@ impl Descriptors {
     }
 
     /// What may have to wait for a file server is left to the deputy, in `script`.
-    pub fn put_back(&self, process: &Task, script: &mut Script) -> anyhow::Result<()> {
+    pub fn put_back(&self, process: &Task, mut balance: Balance, script: &mut Script) -> anyhow::Result<()> {
         for number in self.opened_since(process)? {
             script.attempt(libc::SYS_close, &[number as u64]);
         }
@@ -145,10 +148,13 @@ impl Descriptors {
                 Kind::OwnFile(position) => {
                     script.call(libc::SYS_lseek, &[*number as u64, *position, libc::SEEK_SET as u64]);
                 }
-                Kind::OwnChannel => drain(borrow_descriptor(process.tid(), *number)?.into())?,
+                Kind::OwnChannel(channel) => {
+                    drain(borrow_descriptor(process.tid(), *number)?.into(), |bytes| balance.subtract(*channel, bytes))?
+                }
                 Kind::File | Kind::LevelPoll | Kind::Other => {}
             }
         }
+        ensure!(balance.is_even(), "another process has used one of its pipes or event counters");
         Ok(())
     }
 }
@@ -182,7 +188,7 @@ fn has_only_levels(info: &[u8]) -> bool {
 }
 
 /// Nobody else can read it, so a read of what is there does not wait.
-fn drain(mut channel: File) -> anyhow::Result<()> {
+fn drain(mut channel: File, mut note: impl FnMut(&[u8])) -> anyhow::Result<()> {
     let mut bytes = vec![0; 64 << 10];
     for reads in 0.. {
         let mut asked = [PollFd::new(&channel, PollFlags::IN)];
@@ -190,7 +196,9 @@ fn drain(mut channel: File) -> anyhow::Result<()> {
         if !asked[0].revents().contains(PollFlags::IN) {
             break;
         }
-        ensure!(reads < MOST_DRAINING_READS && channel.read(&mut bytes)? > 0, "one of its pipes cannot be emptied");
+        let count = channel.read(&mut bytes)?;
+        ensure!(reads < MOST_DRAINING_READS && count > 0, "one of its pipes cannot be emptied");
+        note(&bytes[..count]);
     }
     Ok(())
 }

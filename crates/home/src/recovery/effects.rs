@@ -27,7 +27,7 @@ use super::inputs::Inputs;
 use super::jvm_counters::JvmCounters;
 use super::links::{Links, Reading};
 use super::mapped_inputs::MappedInput;
-use super::own_pipes::OwnPipes;
+use super::own_pipes::{Balance, OwnPipes};
 use crate::files::mapped::Version;
 use crate::trace::interrupted::{Entry, Interrupted};
 use crate::trace::views::is_read;
@@ -90,6 +90,7 @@ struct Footprint {
     inputs: Inputs,
     links: Links,
     findings: Findings,
+    balance: Balance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -142,6 +143,10 @@ impl Effects {
 
     pub fn take_findings(&mut self) -> Findings {
         std::mem::take(&mut self.stored.findings)
+    }
+
+    pub fn take_balance(&mut self) -> Balance {
+        std::mem::take(&mut self.stored.balance)
     }
 
     pub fn has_jumped(&self, descriptor: i32) -> bool {
@@ -208,6 +213,7 @@ impl Effects {
         };
         self.judge(&name, |footprint| {
             footprint.awaited.remove(tid);
+            footprint.balance.note_call(*tid, None);
             match footprint.judge(pid, *tid, request) {
                 Verdict::Harmless => false,
                 Verdict::HarmlessBelow(count) => footprint.awaited.insert(*tid, count).is_some(),
@@ -218,17 +224,18 @@ impl Effects {
         });
     }
 
-    pub fn note_result(&mut self, tid: Pid, result: i64) {
+    pub fn note_result(&mut self, tid: Pid, result: i64, outputs: &[u8]) {
         self.opened_at.take_if(|_| result == -i64::from(ENOENT));
         let is_cut_short = [EINTR, EAGAIN].iter().any(|error| result == -i64::from(*error));
         self.judge("the end of a wait", |footprint| {
+            footprint.balance.note_result(tid, result, outputs);
             footprint.awaited.remove(&tid).is_some_and(|count| !is_cut_short && !(0..count).contains(&result))
         });
     }
 
     pub fn note_order(&mut self, order: &Order) {
-        if let Order::Reply { tid, outcome: Outcome::Done { result, .. }, .. } = order {
-            self.note_result(*tid, *result);
+        if let Order::Reply { tid, outcome: Outcome::Done { result, outputs }, .. } = order {
+            self.note_result(*tid, *result, outputs.bytes());
         }
         if let Order::Reply { signals, .. } | Order::Signals { signals, .. } = order
             && !signals.iter().all(|signal| signal.info.is_fault() || is_nudge(&signal.info, self.pid))
@@ -314,6 +321,7 @@ impl Footprint {
             inputs: Inputs::default(),
             links: Links::default(),
             findings: Findings::default(),
+            balance: Balance::default(),
         }
     }
 
@@ -343,6 +351,12 @@ impl Footprint {
         if is_file && (is_read(packet.nr()) || table::exact::jumps(packet.nr(), args)) {
             self.findings.note_step();
         }
+        if let (Some(Kind::OwnChannel(channel)), libc::SYS_read | libc::SYS_readv | libc::SYS_write) =
+            (kind, packet.nr() as i64)
+        {
+            self.balance.note_call(tid, Some((channel, packet.as_write().unwrap_or_default().0.to_vec())));
+            return Verdict::Harmless;
+        }
         // What it has opened is seen from its result.
         if let Some(open) = Open::of(packet.nr()) {
             return harmless_if(open.only_reads(args) && !self.origin.descriptors.has_locks);
@@ -351,8 +365,7 @@ impl Footprint {
             libc::SYS_close => kind.inspect(|_| _ = self.closed.insert(first)).is_none(),
             libc::SYS_lseek | libc::SYS_getdents64 => self.may_move(first),
             libc::SYS_pread64 | libc::SYS_preadv => matches!(kind, None | Some(Kind::OwnFile(_) | Kind::File)),
-            libc::SYS_read | libc::SYS_readv if self.may_move(first) || kind == Some(Kind::OwnChannel) => true,
-            libc::SYS_write => kind == Some(Kind::OwnChannel),
+            libc::SYS_read | libc::SYS_readv if self.may_move(first) => true,
             libc::SYS_epoll_wait | libc::SYS_epoll_pwait if kind == Some(Kind::LevelPoll) => true,
             libc::SYS_epoll_wait | libc::SYS_epoll_pwait | libc::SYS_wait4 => return Verdict::HarmlessBelow(1),
             libc::SYS_poll | libc::SYS_ppoll | libc::SYS_select | libc::SYS_pselect6 => {

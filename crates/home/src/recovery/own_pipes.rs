@@ -1,6 +1,6 @@
-//! Whether another process has reached into a process's own pipes through /proc. A rewinding would drop or repeat its bytes.
+//! Whether another process has reached into a process's own pipes or event counters. A rewinding would drop or repeat its bytes.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{read_dir, read_link};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,6 +14,55 @@ use crate::files::inotify::{Client, Inotify, Tripwire};
 /// The descriptors that are searched in each of the user's processes, and in all, which takes about half a second.
 const LOOKS: (usize, usize) = (1 << 10, 1 << 16);
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Channel {
+    Pipe,
+    Counter,
+}
+
+/// What a process has put into its own channels, less what has been taken out. Once they are empty, any rest is another's doing.
+#[derive(Default)]
+pub struct Balance {
+    sum: u64,
+    /// The calls that have no result yet, with the bytes of those that write.
+    calls: HashMap<Pid, (Channel, Vec<u8>)>,
+}
+
+impl Channel {
+    /// Its sum does not depend on the order or the sizes of the calls.
+    fn weight(self, bytes: &[u8]) -> u64 {
+        match self {
+            Self::Pipe => bytes.iter().map(|byte| (256 + u64::from(*byte)).pow(3)).sum(),
+            Self::Counter => bytes.first_chunk().map_or(0, |count| u64::from_ne_bytes(*count)),
+        }
+    }
+}
+
+impl Balance {
+    /// It takes the place of the thread's last, which may have been withdrawn. `None` if it uses no channel.
+    pub fn note_call(&mut self, tid: Pid, call: Option<(Channel, Vec<u8>)>) {
+        self.calls.remove(&tid);
+        self.calls.extend(call.map(|call| (tid, call)));
+    }
+
+    pub fn note_result(&mut self, tid: Pid, result: i64, read: &[u8]) {
+        if let Some((channel, mut written)) = self.calls.remove(&tid).filter(|_| result > 0) {
+            written.truncate(result as usize);
+            self.sum = self.sum.wrapping_add(channel.weight(&written));
+            self.subtract(channel, read);
+        }
+    }
+
+    pub fn subtract(&mut self, channel: Channel, read: &[u8]) {
+        self.sum = self.sum.wrapping_sub(channel.weight(read));
+    }
+
+    pub fn is_even(&self) -> bool {
+        self.sum == 0
+    }
+}
+
+/// Finds those who come through /proc, even if they put back what they take.
 #[derive(Clone, Default)]
 pub struct OwnPipes {
     /// As links in /proc have them.
