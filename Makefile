@@ -14,14 +14,14 @@ TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
 ONLY ?=
 # Passed to the benchmark: `make bench BENCH="sweep --nodes 8 --runs 1"`. See `make bench BENCH=--help`.
 BENCH ?=
-# For `make check-promises`, `check-large`, `check-recovery` and `check-outside`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
+# For `make check-promises`, `check-large`, `check-recovery`, `check-outside` and `check-routine`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
 SEEDS ?= 1 2 3 4
 JOBS ?= 1
 # For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them. Also for `make check-random` and `check-crossing`.
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-planted-bugs check-saturation check-stress check-random check-crossing check-physics fuzz bench plots demo lint packages tools
+.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-routine check-planted-bugs check-saturation check-stress check-random check-crossing check-physics fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -72,6 +72,12 @@ check-outside: build
 	@scripts/install-missing lab test outside
 	@failed=0; for seed in $(SEEDS); do for flag in '' --recover; do tests/outside/run --seed $$seed $$flag || failed=1; done; done; \
 		tests/outside/commands && exit $$failed
+
+# Shutdowns, suspends, drains and restarts of daemons, which must lose no process. Odd seeds have links of 100 Mbit/s. Some 8 minutes for each seed.
+check-routine: build
+	@scripts/install-missing lab test outside
+	@failed=0; for seed in $(SEEDS); do for flag in '' --recover; do \
+		tests/outside/run --weather routine --seconds 90 --seed $$seed $$flag || failed=1; done; done; exit $$failed
 
 check-planted-bugs: packages tools build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) --test planted_bugs

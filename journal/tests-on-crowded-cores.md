@@ -13,7 +13,7 @@ Others were seen beside builds, with up to 14 labs on four cores. No limit or wo
 | `signals-for-held` | a shell and its child outlived Ctrl-C, in 3 of 24 runs | probably the shell was forking just then |
 | `cpython::test_subprocess_a::away` | not over after 540 s, with 4 s of CPU time | not found: a starved guest or a hang. 2,900 like spawns did not hang |
 | `why::it_tells_a_process_that_waits_for_home...` | `roam why` never said that the core was shared | not found; 190 more runs passed |
-| `shutdown-without-home-daemon` | a guest was lost | not found |
+| `shutdown-without-home-daemon` | a guest was lost | [two races](bugs/shutdown-without-home-daemon.md), found in a log and by reading |
 | `placement::starts::so_are_many...` | 5 of 17 runs, with six labs on four cores | not found |
 | `summary::a_long_job...`, `split::a_program_that_only_home_has...`, `crash-floods-link`, `timer_signals`, `neighbours::runners_that_answer...`, `owner::the_owner_has_the_core...` | once each | they measure a node's share of a core, which other labs took |
 | `image-on-drained-holder`, `replay-beside-idle-node`, `parents-pass-max-cores`, `ctrl-c-hangs-pool`, `wide-process-wanders` | once each, the first three in their set-up | not looked into |

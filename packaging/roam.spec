@@ -28,6 +28,7 @@ if [ -d /run/systemd/system ]; then
   # Not a restart: the daemon knows when the new program can take over its jobs.
   if systemctl --quiet is-active roam.service; then
     systemctl reload roam.service || true
+    systemctl start roam-shutdown.service || true
   elif systemctl --quiet is-enabled roam.service; then
     systemctl start roam.service || true
   fi
@@ -35,9 +36,9 @@ fi
 
 %preun
 if [ "$1" = 0 ]; then
-  if systemctl --quiet is-active roam.service; then
+  if systemctl --quiet is-active roam.service roam-shutdown.service; then
     roam drain --shutdown || true
-    systemctl stop roam.service || true
+    systemctl stop roam.service roam-shutdown.service || true
   fi
   systemctl --quiet disable roam.service roam-sleep.service || true
 fi

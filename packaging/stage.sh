@@ -14,7 +14,7 @@ chmod 755 "$root"
 share=$root/usr/share
 
 install -Ds "$program" "$root/usr/bin/roam"
-install -Dm644 -t "$root/$units" packaging/roam.service packaging/roam-sleep.service
+install -Dm644 -t "$root/$units" packaging/roam.service packaging/roam-sleep.service packaging/roam-shutdown.service
 install -D packaging/before-network-sleeps "$root/usr/lib/NetworkManager/dispatcher.d/pre-down.d/50-roam"
 install -Dm644 -t "$root/etc/roam" packaging/roam.toml
 install -Dm644 -t "$share/roam" packaging/prometheus/alerts.yml

@@ -6,4 +6,10 @@
 
 **Cause.** Pages stay shared across a move only through a snapshot of what the family has in common. Forks of different ages have different amounts in common, so what the snapshot lacks arrives as each one's own. `Evacuation::rescue` then asks for the whole `resident_bytes` of the next. Which snapshots the host took was not traced.
 
-**State.** Open. `tests/cases/shutdown-of-growing-family` shows it, and passes with `CONTROL=1`.
+**Fix.** The largest guests leave first, so the first snapshot has all that the family has in common. During a shutdown the host keeps that snapshot, and uses it however little of it a body has. A guest for whose whole size no node has room follows its relatives without a reservation, and their runner asks its daemon for what really arrives.
+
+With the new order alone, four workers came to a home of 250 MB and were killed: each was judged by a spare memory that did not count the one before. A return for a shutdown is now confirmed as `roam move`'s is.
+
+**Cost.** If the power goes in the middle, more guests are left than with the smallest first.
+
+**Tests.** `tests/cases/shutdown-of-growing-family` and `shutdown-of-large-family`.

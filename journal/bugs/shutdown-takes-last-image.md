@@ -6,4 +6,8 @@
 
 **Cause.** `Daemon::vacate` waits for guests, and not for images or a fetch of one. A replay that is sent away ends its body at once, so the host is empty before the next node has the image. No image is taken or copied while a process is recovering (`next_image_check`).
 
-**State.** Open. `tests/cases/shutdown-takes-last-image` shows it, and passes with `CONTROL=1`.
+**Fix.** The shutdown waits for images as for guests. Home has each copied to another host, or to itself, whatever its process is doing (`home/src/placement/holders.rs`). If that fails, the shutdown waits only for an image's last copy. A replay on the host now always begins again elsewhere, where one that was nearly over used to stay.
+
+**Cost.** The shutdown takes as long as the copies do.
+
+**Test.** `tests/cases/shutdown-takes-last-image`.

@@ -6,4 +6,8 @@
 
 **Cause.** Only the daemon tells runners of a shutdown (`Terms::is_shutting_down`), and `vacate` in `crates/cli/src/control.rs` gives up if its first connection fails. Under systemd the drain is the `ExecStop` of the daemon's own unit, so for a stopped unit it would not be run at all.
 
-**State.** Open. `tests/cases/shutdown-without-host-daemon` shows it, and passes with `CONTROL=1`.
+**Fix.** The command itself tells the runners, each of which has a socket for that (`net/src/local/last_call.rs`), and it does the waiting (`cli/src/shutdown.rs`). The daemon only closes the node. The drain has its own unit, `roam-shutdown.service`, which stays active when the daemon stops. The five minutes now count from the latest departure, since five guests of 800 MB take longer than that at 100 Mbit/s.
+
+**Cost.** A shutdown can take over five minutes while guests keep leaving. The new unit has not been through `make check-package`.
+
+**Test.** `tests/cases/shutdown-without-host-daemon`.

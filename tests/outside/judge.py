@@ -336,7 +336,7 @@ def every_end_has_a_cause(r):
         for keeper in keepers[:1] if process.lines and keepers and process.lines[0].real < keepers[0].start < process.ended() and not (job.crash and job.crash.start < r.later(keepers[0].sure, 10, job.home)) else []:
             r.check("P5", process.ended() <= r.later(keeper.sure, 10, job.home), process, f"its keeper was killed {r.when(keeper.sure)}, and it ended {r.when(process.ended())}")
         for event in process.events("recovering") + process.events("lost")[:not process.events("recovering")]:
-            faults = excuse(r, process, event.node, event.time)
+            faults = [] if r.run.weather == "routine" else excuse(r, process, event.node, event.time)
             r.check("P4", faults, process, f"it was lost on {event.node} {r.when(event.time)} with no fault there: {event.reason}")
             if faults and all(getattr(it, "announced", False) for it in faults) and not [it for it in r.faults if it.what in ("cut", "pause") and it.start < event.time < it.end + 40 and job.home in [it.node, *getattr(it, "others", [])]]:
                 r.check("P16", False, process, f"it was lost {r.when(event.time)} to a shutdown of {event.node}")

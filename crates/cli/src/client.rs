@@ -87,9 +87,12 @@ pub fn nodes_if_told() -> Vec<NodeRow> {
     answer.recv_timeout(RESTART_PATIENCE).unwrap_or_default()
 }
 
+pub fn socket_path() -> PathBuf {
+    std::env::var_os("ROAM_SOCKET").map_or(roam_daemon::DEFAULT_SOCKET.into(), PathBuf::from)
+}
+
 fn connect() -> Result<UnixStream> {
-    let path = std::env::var_os("ROAM_SOCKET").map_or(roam_daemon::DEFAULT_SOCKET.into(), PathBuf::from);
-    let start = Instant::now();
+    let (path, start) = (socket_path(), Instant::now());
     loop {
         match UnixStream::connect(&path) {
             Ok(socket) => return Ok(socket),

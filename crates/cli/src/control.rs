@@ -1,7 +1,7 @@
-//! `roam kill`, `roam set` and `roam wait`, which act on a whole job, and the wait of `roam drain --shutdown`.
+//! `roam kill`, `roam set` and `roam wait`, which act on a whole job.
 
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use roam_protocol::listing::JobRow;
@@ -14,8 +14,6 @@ use crate::run::ROAM_FAILED;
 const SIGNALS: &str = "HUP INT QUIT ILL TRAP ABRT BUS FPE KILL USR1 SEGV USR2 PIPE ALRM TERM STKFLT CHLD CONT STOP TSTP \
                        TTIN TTOU URG XCPU XFSZ VTALRM PROF WINCH IO PWR SYS";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A shutdown waits this long for the next daemon.
-const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(20);
 
 pub fn parse_signal(text: &str) -> Result<i32, String> {
     let name = text.to_uppercase();
@@ -59,22 +57,5 @@ fn ask_for_end(job: u64, has_begun: &mut bool) -> Result<u8> {
         Reply::Jobs(rows) if let [JobRow { status: Some(status), .. }] = rows[..] => Ok(status),
         Reply::Jobs(_) => bail!("job {job} has ended, but its status could not be recorded"),
         _ => bail!("the daemon answered out of turn"),
-    }
-}
-
-/// A daemon that is reloaded or restarted meanwhile forgets the shutdown, so the next one is told too.
-pub fn vacate() -> Result<()> {
-    let mut client = Client::ask(Request::Vacate)?;
-    loop {
-        let gone = match client.reply() {
-            Err(error) if error.is::<DaemonAway>() => Instant::now(),
-            outcome => return outcome.map(drop),
-        };
-        client = loop {
-            match Client::ask(Request::Vacate) {
-                Err(_) if gone.elapsed() < SUCCESSOR_PATIENCE => std::thread::sleep(RETRY_PAUSE),
-                outcome => break outcome?,
-            }
-        };
     }
 }

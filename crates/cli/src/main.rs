@@ -10,6 +10,7 @@ mod lossy_log;
 mod manual;
 mod run;
 mod service;
+mod shutdown;
 mod table;
 mod top;
 mod trace;
@@ -205,7 +206,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Trace(trace) => trace.write()?,
         Command::Nodes(format) => listings::print(Request::Nodes, format.json)?,
         Command::Slots(_) => listings::print_slots()?,
-        Command::Drain { shutdown: true } => control::vacate()?,
+        Command::Drain { shutdown: true } => shutdown::vacate()?,
         Command::Drain { shutdown: false } => listings::print(Request::Drain(true), false)?,
         Command::Undrain { resume: true } => listings::print(Request::Resume, false)?,
         Command::Undrain { resume: false } => listings::print(Request::Drain(false), false)?,

@@ -131,7 +131,10 @@ impl Daemon {
                 self.resume();
                 Ok(Reply::Done)
             }
-            Request::Vacate => self.vacate().await.map(|()| Reply::Done).map_err(|error| explain(&error)),
+            Request::Vacate => {
+                self.vacate().await;
+                Ok(Reply::Done)
+            }
         };
         send_reply(&mut writer, reply).await
     }

@@ -9,13 +9,11 @@ use tokio::time::sleep;
 
 use crate::{Daemon, Settings, state};
 
-/// A shutdown waits this long for a sign that guests are leaving.
-const PATIENCE: Duration = Duration::from_secs(20);
-/// Large guests may not fit at home, and wait there for a daemon to find them a host. So even without a sign they get as much
-/// longer as their memory takes on a link of 100 Mbit/s.
-const SLOW_BYTES_PER_SECOND: u64 = 12 << 20;
-/// A shutdown waits this long in all, which is just within the units' limit.
-const LONGEST_WAIT: Duration = Duration::from_secs(290);
+/// Jobs that were granted room before a shutdown get this long to hand it back, or to bring their guests.
+const GRANTS_RETURN: Duration = Duration::from_secs(15);
+/// How long after `roam drain --shutdown` a suspend may begin.
+const SLEEP_BEGINS: Duration = Duration::from_mins(10);
+
 /// Whether root has drained this machine until further notice, as its disk says.
 pub fn is_drained_for_good() -> bool {
     state::is_draining(&Settings::default().with_file().unwrap_or_default().state())
@@ -44,29 +42,20 @@ impl Daemon {
         self.placing.tell(|placer| placer.ledger.set_drain(is_draining.then_some(Pressure::Drain)));
     }
 
-    /// Returns when the guests have gone. Unlike a drain, this is forgotten by the next daemon.
-    pub async fn vacate(&self) -> Result<()> {
+    /// Returns when no more guests are to be expected. Unlike a drain, this is forgotten by the next daemon.
+    pub async fn vacate(&self) {
+        if !self.placing.node.borrow().ledger.is_shutting_down() {
+            tracing::info!(guests = self.placing.node.borrow().ledger.guest_count(), "the node is shutting down");
+        }
         self.placing.tell(|placer| placer.ledger.set_drain(Some(Pressure::Shutdown)));
         let began = self.now();
         sleep(RUNNERS_RETURN.saturating_sub(began)).await;
         if !self.keepers.borrow().is_empty() {
-            self.keepers.borrow().tell_of_sleep(2 * LONGEST_WAIT);
+            self.keepers.borrow().tell_of_sleep(SLEEP_BEGINS);
             sleep(HOSTS_HEAR).await;
         }
-        let (_, bytes) = self.placing.guests_use();
-        let sign_due = began + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
-        let deadline = || (self.runners.borrow().last_evacuating.max(sign_due) + PATIENCE).min(began + LONGEST_WAIT);
-        let placer = &self.placing.node;
-        tracing::info!(guests = placer.borrow().ledger.guest_count(), "the node is shutting down");
-        while placer.borrow().ledger.guest_jobs().next().is_some() && self.now() < deadline() {
+        while self.placing.node.borrow().ledger.guest_jobs().next().is_some() && self.now() < began + GRANTS_RETURN {
             sleep(Duration::from_millis(50)).await;
         }
-        let guests = placer.borrow().ledger.guest_count();
-        ensure!(
-            guests == 0 || self.now() < began + LONGEST_WAIT,
-            "{guests} guests have not finished leaving in {LONGEST_WAIT:?}"
-        );
-        ensure!(guests == 0, "{guests} guests are still here: their homes are out of reach, or no node has the memory");
-        Ok(())
     }
 }

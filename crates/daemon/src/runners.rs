@@ -40,8 +40,6 @@ pub struct Runners {
     labels: HashMap<JobKey, JobLabel>,
     /// For each home and user, so that a new job does not bring a new budget.
     lifts: HashMap<(NodeId, u32), Lifts>,
-    /// When a home last said that guests are on their way off this node, which is shutting down.
-    pub last_evacuating: Duration,
 }
 
 struct Start {
@@ -246,7 +244,9 @@ impl Daemon {
                         ration.spend(now, length, false);
                         ration.merge(left);
                     }
-                    FromRunner::Evacuating => self.runners.borrow_mut().last_evacuating = self.now(),
+                    FromRunner::AskTerms => {
+                        self.runners.borrow().connected.get(&tag).inspect(|runner| runner.terms.send_modify(|_| ()));
+                    }
                     FromRunner::NeedsMemory { least_bytes } => {
                         self.measure_memory();
                         self.placing.tell(|placer| placer.ledger.grow(key, least_bytes));

@@ -19,6 +19,7 @@ use roam_protocol::listing::EventKind;
 use roam_protocol::local::{FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
+use serde_bytes::ByteBuf;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -174,6 +175,7 @@ impl Listener {
             match link.next().await {
                 Ok(Incoming::Message(message)) => self.on_message(message).await,
                 Ok(Incoming::Doubt) => self.on_doubt(),
+                Ok(Incoming::Refused) => self.find_host(),
                 Ok(Incoming::Silent) => self.set_silent(true),
                 Ok(Incoming::Rejoined) => self.set_silent(false),
                 Err(error) => return error,
@@ -273,6 +275,7 @@ impl Listener {
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
             ToHome::Seen { id, sample } => self.host.seen(id, sample),
             ToHome::ImageKept(image, answer) => self.host.holder.on_image_kept(image, answer),
+            ToHome::Piece(number, bytes) => self.host.on_piece(number, bytes),
             ToHome::Life(life) => self.host.holder.on_life(life),
             ToHome::Passed(revocations) => self.host.cache.set_passed(revocations),
             ToHome::Ask(..) | ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) | ToHome::Pages(..) => {
@@ -329,6 +332,12 @@ impl Listener {
         self.host.told_usages.notify_waiters();
     }
 
+    /// Its daemon's answer brings its address. If the runner is gone, it also gets ready to start another, which will say so.
+    fn find_host(&self) {
+        let (job, wish) = (self.job.clone(), Wish::for_link(self.host.peer.node.clone()));
+        tokio::task::spawn_local(async move { job.reserve(wish).await.map(|found| note_address(&job, &found.host)) });
+    }
+
     fn on_doubt(&self) {
         if !self.job.daemon.is_away() {
             self.job.daemon.send(FromKeeper::AskAddress(self.host.peer.node.clone()));
@@ -370,7 +379,10 @@ impl Listener {
         let send = async |file, offset| {
             let bytes = match self.job.cache.piece(file) {
                 Some(blob) => blob.piece(offset).map(Into::into).map_err(|error| error.to_string()),
-                None => self.job.files.piece(file, offset).await,
+                None => match self.job.files.piece(file, offset).await {
+                    Err(lack) => self.borrow_piece(file, offset).await.ok_or(lack),
+                    piece => piece,
+                },
             };
             self.host.outbox.send(ToHost::Delivery(file, Delivery::Piece { offset, bytes }));
             self.host.outbox.passed().await;
@@ -387,6 +399,13 @@ impl Listener {
                 () = self.fetched.notified() => {}
             }
         }
+    }
+
+    /// Only hosts have the template of a family that was born away.
+    async fn borrow_piece(&self, file: FileId, offset: u64) -> Option<ByteBuf> {
+        let holders = Vec::from_iter(self.job.relays.borrow().whole_copies(file).map(|peer| peer.node.clone()));
+        let lender = holders.iter().find_map(|node| self.job.hosts.borrow().get(node).cloned())?;
+        lender.piece(self.job.next_number(), file, offset).await
     }
 
     fn on_holding(&self, file: FileId, holding: Holding) {

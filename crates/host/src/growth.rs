@@ -121,6 +121,14 @@ pub async fn confirm_arrival(session: &Session) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A template is about to be fetched. A process that follows its relatives may have been given no room for that.
+pub async fn confirm_template(session: &Session, bytes: u64) -> anyhow::Result<()> {
+    let needed_bytes = session.runner.cgroup.memory_used()?.saturating_add(bytes).saturating_sub(OVERDRAFT_BYTES);
+    let fits = bytes <= OVERDRAFT_BYTES || needed_bytes <= session.runner.terms.borrow().limit_bytes;
+    ensure!(fits || ask_for(session, bytes, needed_bytes).await, "there is no room for its family's memory");
+    Ok(())
+}
+
 /// Asks the daemon for `least_bytes` more than is used, and returns whether the job's limit has risen to `needed_bytes` in time.
 async fn ask_for(session: &Session, least_bytes: u64, needed_bytes: u64) -> bool {
     session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes: least_bytes.saturating_add(TRIFLE_BYTES) });
@@ -239,6 +247,7 @@ impl Guard<'_> {
         }
         let has_waited = |slot: &Rc<Slot>| slot.pause_length().is_some_and(|length| length >= DISK_AFTER);
         let is_stuck = self.over_since.is_some_and(|since| since.elapsed() >= LONG_PAUSE)
+            && !self.session.runner.is_answer_late()
             && slots.iter().any(has_waited)
             && !slots.iter().any(|slot| slot.is_leaving.get());
         is_stuck.then_some(())?;
@@ -248,6 +257,7 @@ impl Guard<'_> {
     fn ask(&mut self, least_bytes: u64) {
         if self.asked.is_none_or(|at| at.elapsed() >= PAUSES.1) {
             self.session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes });
+            self.session.runner.ask_for_terms();
             unattended::grow(&self.session.runner, self.used_bytes, least_bytes);
             self.asked = Some(Instant::now());
         }

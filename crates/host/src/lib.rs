@@ -33,6 +33,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
+use roam_net::local::last_call::Door;
 use roam_net::local::{Incoming, Line, runner_line};
 use roam_protocol::lease::IMAGES_KEPT_NS;
 use roam_protocol::local::{FromRunner, RunnerSpec, ToRunner};
@@ -57,6 +58,11 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let (identity, line) = (runner.identity.clone(), runner.daemon.clone());
         tokio::task::spawn_local(identity.follow_renewals(move |node| line.send(FromRunner::AskRenewal(node))));
         tokio::task::spawn_local(unattended::watch_owners_memory(runner.clone()));
+        // A replay under home's own runner shares home's fate.
+        if runner.spec.home != runner.spec.node.node {
+            let door = Door::open(&runner.spec.node.daemon_socket).context("listening for a shutdown")?;
+            tokio::task::spawn_local(links.clone().answer_last_calls(door));
+        }
         let serve = async {
             let mut needed = Instant::now();
             let linger =
@@ -79,6 +85,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
                     Ok(Incoming::Message(ToRunner::Terms(terms), _)) => {
                         runner.transport.set_gentle(terms.is_gentle);
                         runner.terms.send_replace(terms);
+                        runner.unanswered_since.set(None);
                     }
                     _ => {}
                 }

@@ -4,19 +4,19 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use roam_net::channel::{self, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Stream};
+use roam_net::local::last_call::{Door, Stake};
 use roam_net::pages::MemoryAccess;
 use roam_net::resumable::{Health, Resumable};
 use roam_protocol::cpu::Cpu;
 use roam_protocol::input::{Answer, ToInput};
 use roam_protocol::lease::TERM_NS;
 use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost, Transfer};
-use roam_protocol::local::FromRunner;
 use tokio::task::JoinSet;
 
 use crate::runner::Runner;
@@ -68,6 +68,24 @@ impl Links {
 
     pub fn session(&self) -> Option<Rc<Session>> {
         self.session.borrow().upgrade()
+    }
+
+    /// The word holds until a daemon sends other terms.
+    pub async fn answer_last_calls(self: Rc<Self>, door: Door) {
+        let heed = || {
+            self.runner.terms.send_if_modified(|terms| !std::mem::replace(&mut terms.is_shutting_down, true));
+            self.session().map_or_else(Stake::default, |session| Stake {
+                guests: session.slots.borrow().len() as u64,
+                images: self.images.count() as u64,
+                bytes: self.runner.cgroup.memory_used().unwrap_or(0),
+                since_sign: session.last_evacuating.get().map(|at| at.elapsed()),
+            })
+        };
+        loop {
+            if door.answer(heed).await.is_err_and(|error| error.kind() != std::io::ErrorKind::BrokenPipe) {
+                tokio::time::sleep(SHUTDOWN_REMINDER).await;
+            }
+        }
     }
 
     /// Finds out what a new connection is for, and serves it.
@@ -159,7 +177,7 @@ impl Links {
             outcome = session.run(&bytes) => outcome,
             outcome = growth::guard(&session) => outcome,
             never = tell_of_shutdown(&session) => match never {},
-            () = await_final_reset(&session, &bytes, &had_lease_at_reset), if is_logged => Ok(()),
+            () = await_final_reset(&session, &bytes, &had_lease_at_reset) => Ok(()),
         };
         if !session.has_lease() && !had_lease_at_reset.get() {
             self.images.await_home();
@@ -230,13 +248,17 @@ impl Recipient for LinkReader {
                     session.tell_image_kept(image, session.images.copy(image, file, from).await);
                 });
             }
+            ToHost::Fetch { number, file, offset } => {
+                let piece = session.templates.blob(file).and_then(|blob| blob.piece(offset).ok());
+                session.outbox.send(ToHome::Piece(number, piece.map(Into::into)));
+            }
             ToHost::Room => session.outbox.open_gate(),
             ToHost::BeginPages(number, epoch) => {
                 let Runner { transport, ports, spec, .. } = &*session.runner;
                 transport.begin_pages(number, ports.memory(&Transfer::Get(epoch), &spec.home), session.outbox.clone())
             }
             ToHost::MorePages(number) => session.runner.transport.more_pages(number),
-            ToHost::Evacuating => session.runner.daemon.send(FromRunner::Evacuating),
+            ToHost::Evacuating => session.last_evacuating.set(Some(Instant::now())),
             ToHost::AskUsages => session.tell_usages(),
             ToHost::ClaimImages(wanted) => {
                 let lacking = session.images.claim(wanted);

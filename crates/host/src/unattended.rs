@@ -1,14 +1,15 @@
-//! Watching the owner's memory, and granting the guests more, while there is no daemon to do it.
+//! Watching the owner's memory, and granting the guests more, while the daemon is gone or hangs.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::runner::Runner;
 
 /// A reload or a restart is over before this.
 const GRACE: Duration = Duration::from_secs(2);
+const QUESTION_PERIOD: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 /// Keeps guests from going to and fro while the free memory is close to the reserve.
 const LEAST_STAY: Duration = Duration::from_secs(10);
@@ -19,7 +20,7 @@ const STEP_BYTES: (u64, u64) = (16 << 20, 64 << 20);
 /// Otherwise its home would take the node for full.
 pub fn grow(runner: &Runner, used_bytes: u64, least_bytes: u64) {
     let terms = *runner.terms.borrow();
-    if !runner.daemon.is_away() || terms.limit_bytes == 0 || terms.must_page_out {
+    if !runner.is_unattended() || terms.limit_bytes == 0 || terms.must_page_out {
         return;
     }
     let whole = runner.cgroup.root();
@@ -38,14 +39,17 @@ pub fn grow(runner: &Runner, used_bytes: u64, least_bytes: u64) {
 /// Guests go to the disk when the owner's reserve is broken into, and come back when there is room for them beside it.
 pub async fn watch_owners_memory(runner: Rc<Runner>) {
     loop {
-        runner.daemon.until_away().await;
+        while !runner.is_unattended() {
+            runner.ask_for_terms();
+            let _ = timeout(QUESTION_PERIOD, runner.daemon.until_away()).await;
+        }
         sleep(GRACE).await;
         let whole = runner.cgroup.root();
         let (limit_bytes, last_terms) = (whole.memory_limit().ok().flatten(), *runner.terms.borrow());
         let used_bytes = || runner.cgroup.memory_used().unwrap_or(0);
         // When the guests were sent to the disk, and what they used then.
         let mut yielded: Option<(Instant, u64)> = None;
-        while runner.daemon.is_away() {
+        while runner.is_unattended() {
             let yielded_bytes = yielded.map_or(0, |(_, bytes)| bytes.saturating_sub(used_bytes()));
             let is_short = yielded.is_some_and(|(since, _)| since.elapsed() < LEAST_STAY)
                 || whole.memory_available(limit_bytes) < last_terms.reserve_bytes + yielded_bytes;

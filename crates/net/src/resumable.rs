@@ -29,21 +29,21 @@ pub enum Health {
 struct State<S> {
     connection: Option<S>,
     kept: Unacknowledged,
-    /// Otherwise only a connection that has not failed can be replaced.
-    outlasts_errors: bool,
+    /// Otherwise a connection that TCP has given up ends the link. A reset never does: it may come from whoever has got the peer's old address.
+    outlasts_timeouts: bool,
     received: u64,
     health: watch::Sender<Health>,
     waiter: Waker,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Resumable<S> {
-    pub fn new(connection: S, outlasts_errors: bool) -> Self {
+    pub fn new(connection: S, outlasts_timeouts: bool) -> Self {
         let (kept, health) = (Unacknowledged::default(), watch::Sender::new(Health::Connected));
         Self(
             State {
                 connection: Some(connection),
                 kept,
-                outlasts_errors,
+                outlasts_timeouts,
                 received: 0,
                 health,
                 waiter: Waker::noop().clone(),
@@ -94,9 +94,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Resumable<S> {
         let mut state = self.0.lock();
         match step(&mut state, context) {
             Poll::Pending => {}
-            Poll::Ready(Err(error)) if state.outlasts_errors => {
+            Poll::Ready(Err(error)) => {
                 state.health.send_replace(match error.kind() {
-                    TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown | ConnectionAborted => {
+                    TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown | ConnectionAborted
+                        if state.outlasts_timeouts =>
+                    {
                         Health::TimedOut
                     }
                     ConnectionReset | ConnectionRefused | BrokenPipe => Health::Reset,

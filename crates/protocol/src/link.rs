@@ -102,6 +102,12 @@ pub enum ToHost {
     MorePages(u64),
     /// The job's processes are on their way off hosts that are shutting down, so this one does not wait in vain.
     Evacuating,
+    /// Asks for a piece of a template that home lacks, for a host that cannot reach this one. Answered by the `Piece` with this number.
+    Fetch {
+        number: u64,
+        file: FileId,
+        offset: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -145,6 +151,7 @@ pub enum ToHome {
     ShuttingDown,
     /// The next bytes of that transfer, or none at its end.
     Pages(u64, #[serde(with = "serde_bytes")] Vec<u8>),
+    Piece(u64, Option<ByteBuf>),
 }
 
 /// Where a host stands with a file or a template.

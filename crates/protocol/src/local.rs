@@ -403,8 +403,8 @@ pub enum FromRunner {
     Cached { bytes: u64 },
     /// It has just lifted the guests' idle priority for this long, and this is left of its copy of `Terms::lifts`.
     Lifted(std::time::Duration, Lifts),
-    /// Passes on `ToHost::Evacuating`.
-    Evacuating,
+    /// Answered by `Terms` even if they are the same, which shows that the daemon does not hang.
+    AskTerms,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

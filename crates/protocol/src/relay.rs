@@ -75,6 +75,10 @@ impl<Host: Clone + Eq + Hash> Relays<Host> {
         holders.is_empty().then(|| self.holders.remove(&file));
     }
 
+    pub fn whole_copies(&self, file: FileId) -> impl Iterator<Item = &Host> {
+        self.holders.get(&file).into_iter().flatten().filter(|holder| holder.has_all).map(|holder| &holder.host)
+    }
+
     pub fn forget(&mut self, host: &Host) {
         self.holders.keys().copied().collect::<Vec<_>>().into_iter().for_each(|file| self.lacks(file, host));
         self.loads.remove(host);

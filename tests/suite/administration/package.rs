@@ -15,6 +15,7 @@ fn the_package_has_the_program_its_unit_manual_and_completions() {
         grep -x ManagedOOMPreference=omit lib/systemd/system/roam.service
         perl -e 'require "./etc/needrestart/conf.d/roam.conf"; ($unit, $restarts) = %{$nrconf{override_rc}};
             exit !("roam.service" =~ $unit && $restarts == 0)'
+        test -f lib/systemd/system/roam-shutdown.service
         test -f lib/systemd/system/roam-sleep.service -a -f usr/share/zsh/vendor-completions/_roam
         zcat usr/share/man/man1/roam-run.1.gz | grep 'shuffle'
         zcat usr/share/man/man5/roam.toml.5.gz | grep 'reserve_cores'

@@ -45,6 +45,8 @@ pub enum Incoming {
     Message(ToHome),
     /// The host has been silent for so long that no move should wait for it.
     Doubt,
+    /// The connection has failed, and so has a new one to the same address.
+    Refused,
     /// Its lease has run out in an outage, and home waits for it.
     Silent,
     /// It has been heard again since.
@@ -108,7 +110,7 @@ pub async fn run(
         error = channel::read(bytes, &connection) => error,
         error = host.direct.serve() => error,
         error = host.outbox.write(bytes, || connection.preface()) => error,
-        error = redialler.run(|| silence.lock().is_doubted()) => error,
+        error = redialler.run(|| silence.lock().is_doubted(), || connection.seek_host()) => error,
     };
     tracing::debug!(%node, %error, "a link broke");
     // A runner that closes the link takes its bodies with it, and one that is cut off for cause is not trusted to keep
@@ -192,6 +194,11 @@ impl Connection {
                 self.renew(None, token);
             }
         }
+    }
+
+    /// Returns false once the lease is over.
+    fn seek_host(&self) -> bool {
+        self.host.has_lease().then(|| self.pass_on(Incoming::Refused)).is_some()
     }
 
     fn renew(&self, asked_ns: Option<u64>, token: u64) {

@@ -13,11 +13,13 @@ use roam_net::pages::Detour;
 use roam_os::clock::monotonic_ns;
 use roam_os::locked::Locked;
 use roam_protocol::clock::Stamp;
+use roam_protocol::image::FileId;
 use roam_protocol::lease::{STOPPED_AFTER_NS, TERM_NS};
 use roam_protocol::link::{News, Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
+use serde_bytes::ByteBuf;
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::holder::{Holder, Verdict};
@@ -60,6 +62,8 @@ pub struct Host {
     pub(super) is_behind: AtomicBool,
     /// Those who wait for a sample of a body, by the number of their question.
     lookers: Mutex<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
+    /// The same for `ToHost::Fetch`.
+    borrowers: Mutex<HashMap<u64, oneshot::Sender<Option<ByteBuf>>>>,
     pub holder: Arc<Holder>,
     /// Set if the link has ended in silence.
     pub silence: OnceLock<Verdict>,
@@ -135,6 +139,7 @@ impl Host {
             stopped_by_ns,
             is_behind,
             lookers,
+            borrowers: Mutex::default(),
             holder,
             silence,
             users,
@@ -143,6 +148,20 @@ impl Host {
 
     pub fn latest_peer(&self) -> Peer {
         Peer { address: self.address.get(), ..self.peer.clone() }
+    }
+
+    /// Of a template that it has.
+    pub async fn piece(&self, number: u64, file: FileId, offset: u64) -> Option<ByteBuf> {
+        let (sender, piece) = oneshot::channel();
+        self.borrowers.lock().insert(number, sender);
+        self.outbox.send(ToHost::Fetch { number, file, offset });
+        let piece = tokio::time::timeout(LOOK_PATIENCE, piece).await;
+        self.borrowers.lock().remove(&number);
+        piece.ok()?.ok()?
+    }
+
+    pub fn on_piece(&self, number: u64, bytes: Option<ByteBuf>) {
+        self.borrowers.lock().remove(&number).map(|borrower| borrower.send(bytes));
     }
 
     pub fn note_cut_from(&self, other: &NodeId) {

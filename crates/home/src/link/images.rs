@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use roam_os::locked::Locked;
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Order, ToHost};
 use roam_protocol::replay::{ImageKey, SealedPages};
 use roam_protocol::{Epoch, NodeId};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
 use super::holder::Answer;
 use super::{Host, RemoteBody};
@@ -26,9 +27,11 @@ pub struct ImageCopy {
 }
 
 pub struct StoredPages {
-    file: FileId,
+    pub file: FileId,
     key: ImageKey,
-    copies: Vec<ImageCopy>,
+    copies: Locked<Vec<Arc<ImageCopy>>>,
+    /// Held while a copy is being replaced.
+    pub replacing: Mutex<()>,
 }
 
 impl ImageCopy {
@@ -59,6 +62,15 @@ impl ImageCopy {
         answer.map_err(|reason| anyhow!(reason)).with_context(|| format!("on {}", self.node()))
     }
 
+    pub fn is_safe(&self) -> bool {
+        let holder = &self.host.holder;
+        holder.has(self.image) && holder.is_in_reach() && !holder.is_draining()
+    }
+
+    pub fn forget(&self) {
+        self.host.holder.forget(self.image);
+    }
+
     fn expect(host: &Arc<Host>, image: Epoch) -> Self {
         Self { host: host.clone(), image, answer: host.holder.expect(image) }
     }
@@ -66,27 +78,31 @@ impl ImageCopy {
 
 impl Drop for ImageCopy {
     fn drop(&mut self) {
-        self.host.holder.forget(self.image);
+        self.forget();
     }
 }
 
 impl StoredPages {
-    pub fn new(file: FileId, key: ImageKey, copies: Vec<ImageCopy>) -> Self {
-        Self { file, key, copies }
+    pub fn new(file: FileId, key: ImageKey, copies: Vec<Arc<ImageCopy>>) -> Self {
+        Self { file, key, copies: Locked::new(copies), replacing: Mutex::default() }
+    }
+
+    pub fn set_copies(&self, copies: Vec<Arc<ImageCopy>>) {
+        *self.copies.borrow_mut() = copies;
     }
 
     /// Whether one is lost, for good or for now, or is on a node that is to be emptied.
     pub fn lacks_a_copy(&self) -> bool {
-        self.in_reach().filter(|copy| !copy.host.holder.is_draining()).count() < self.copies.len()
+        !self.copies.borrow().iter().all(|copy| copy.is_safe())
     }
 
     /// Whether there may be a copy, but none can be fetched now.
     pub fn is_out_of_reach(&self) -> bool {
-        self.left().next().is_some() && self.in_reach().next().is_none()
+        !self.left().is_empty() && self.in_reach().next().is_none()
     }
 
-    pub fn nodes(&self) -> Vec<&NodeId> {
-        self.left().map(ImageCopy::node).collect()
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.left().iter().map(|copy| copy.node().clone()).collect()
     }
 
     /// What a host needs to restore them.
@@ -96,11 +112,11 @@ impl StoredPages {
         Ok(SealedPages { file: self.file, key: self.key, holders })
     }
 
-    fn left(&self) -> impl Iterator<Item = &ImageCopy> {
-        self.copies.iter().filter(|copy| copy.host.holder.has(copy.image))
+    pub fn left(&self) -> Vec<Arc<ImageCopy>> {
+        self.copies.borrow().iter().filter(|copy| copy.host.holder.has(copy.image)).cloned().collect()
     }
 
-    fn in_reach(&self) -> impl Iterator<Item = &ImageCopy> {
-        self.left().filter(|copy| copy.host.holder.is_in_reach())
+    fn in_reach(&self) -> impl Iterator<Item = Arc<ImageCopy>> {
+        self.left().into_iter().filter(|copy| copy.host.holder.is_in_reach())
     }
 }

@@ -116,8 +116,9 @@ pub struct Redialler<'a> {
 }
 
 impl Redialler<'_> {
-    /// Returns when the link is beyond that.
-    pub async fn run(mut self, is_doubted: impl Fn() -> bool) -> io::Error {
+    /// Returns when the link is beyond that. A refusal may be that of a stranger at the host's old address, so `seeks_host` is
+    /// asked whether to try again.
+    pub async fn run(mut self, is_doubted: impl Fn() -> bool, seeks_host: impl Fn() -> bool) -> io::Error {
         let (mut changes, health) = (self.bytes.health(), self.bytes.health());
         // The last connection stays open until the runner has let go of it, which would take its end for that of the link.
         let (mut attempt, mut old) = (0, None);
@@ -140,6 +141,10 @@ impl Redialler<'_> {
             };
             let stream = match (dialled, before) {
                 (Ok(stream), _) => stream,
+                (Err(_), Health::Reset | Health::TimedOut) if seeks_host() => {
+                    sleep(LOOK_PERIOD).await;
+                    continue;
+                }
                 (Err(error), Health::Reset) => return error,
                 (Err(error), Health::TimedOut) if link::hung_up(&error) => return error,
                 (Err(_), _) => continue,

@@ -4,6 +4,7 @@
 //! A job of many processes has a thread of its own for this.
 
 pub mod evacuation;
+pub mod holders;
 mod load;
 pub mod outage;
 pub mod process;

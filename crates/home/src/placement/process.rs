@@ -134,11 +134,13 @@ impl Placing {
         self.await_verdict(Scheduler::may_return_at_will).await
     }
 
-    /// The same for a return that has been ordered. One that another process needs, or a shutdown, cannot be refused.
+    /// The same for a return that has been ordered. One that another process needs cannot be refused.
     pub async fn may_obey_return(&self, order: &MoveOrder) -> bool {
         match () {
             () if self.is_policys(order) => self.may_return().await,
-            () if order.reason == MoveOrder::BY_USER => self.await_verdict(Scheduler::may_return_as_told).await,
+            () if [MoveOrder::BY_USER, MoveOrder::FOR_SHUTDOWN].contains(&&*order.reason) => {
+                self.await_verdict(Scheduler::may_return_as_told).await
+            }
             () => true,
         }
     }
@@ -295,7 +297,10 @@ impl Placing {
         self.job.balancer.tell(|policy, now| policy.move_failed(now, self.record.pid));
         self.follow_policy();
         self.lose_patience();
-        self.due = self.is_wanted_away().then(|| Instant::now() + self.patience);
+        // Under `--on`, the next move of one that is away would be home, whatever room that has.
+        let wants_move =
+            self.is_wanted_away() && (!self.record.is_away() || self.job.spec.options.shuffle_ms.is_some());
+        self.due = wants_move.then(|| Instant::now() + self.patience);
     }
 
     /// The policy gave this order before something happened that it did not know of.

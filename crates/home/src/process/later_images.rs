@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use roam_net::random_bytes;
 use roam_protocol::Epoch;
 use roam_protocol::image::{Image, Limits};
@@ -17,14 +16,11 @@ use tokio::time::Instant;
 
 use super::Process;
 use super::recovering::Start;
-use crate::hosts;
 use crate::job::Job;
-use crate::link::{Host, ImageCopy, StoredPages};
+use crate::link::{ImageCopy, StoredPages};
+use crate::placement::holders;
 use crate::record::{Hold, Mail};
 
-const COPIES: usize = 2;
-/// Other hosts that are asked for a copy, before home keeps it.
-const MOST_ASKED: usize = 4;
 /// An image is due when the log is longer than this, and than the image would be.
 const LONG_LOG_BYTES: u64 = 128 << 20;
 /// How often it is decided whether one is due, as a part of the period.
@@ -188,9 +184,11 @@ impl Process {
         match stored {
             Ok(stored) if is_cut => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
+                let stored = Arc::new(stored);
+                *self.record.stored.borrow_mut() = Arc::downgrade(&stored);
                 start.files.cut();
                 (start.schedule.is_relief_tried, start.schedule.retry, start.peak_bytes) = (false, None, 0);
-                (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored.into()));
+                (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored));
             }
             Ok(_) => {}
             Err(error) => tracing::info!(pid = %self.pid, "a later image could not be stored: {error:#}"),
@@ -198,28 +196,9 @@ impl Process {
     }
 }
 
-/// Only hosts that the job already has are asked, those with the fewest images first. One copy at home is as good as two.
 async fn store(job: &Arc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64) -> anyhow::Result<StoredPages> {
     let file = original.confirmed(bytes).await?;
-    let is_other =
-        |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node) && !host.holder.is_draining();
-    let mut others: Vec<_> = job.hosts.borrow().values().filter(is_other).cloned().collect();
-    others.sort_by_key(|host| host.holder.image_count());
-    others.truncate(if others.len() < COPIES { 0 } else { MOST_ASKED });
-    let mut copies = Vec::new();
-    for host in others {
-        let mut copy = original.copy_to(&host, file);
-        if copy.confirmed(bytes).await.is_ok() {
-            copies.push(copy);
-        }
-        if copies.len() == COPIES {
-            return Ok(StoredPages::new(file, key, copies));
-        }
-    }
-    ensure!(original.node() != job.home(), "it is on its way home");
-    let home = hosts::reserve(job, Some(job.home().clone()), None, 0).await.context("no room at home")?;
-    let mut copy = original.copy_to(&home.host, file);
-    copy.confirmed(bytes).await.map(|_| StoredPages::new(file, key, vec![copy]))
+    Ok(StoredPages::new(file, key, holders::spread(job, &original, file, original.node(), Vec::new()).await?))
 }
 
 #[cfg(test)]

@@ -311,10 +311,10 @@ impl Process {
     }
 
     /// The process should be on this node. A replay cannot be moved, so it begins again there if it would be over sooner.
-    pub fn consider_new_replay(&mut self, to: NodeId) {
+    pub fn consider_new_replay(&mut self, to: NodeId, must_leave: bool) {
         let (Some(attempt), Some(body)) = (&self.recovery.attempt, self.record.live()) else { return };
         let (speed, done) = (self.placing.speed_in_place(), body.used(None).cpu_ns as f32 / attempt.logged_ns as f32);
-        if attempt.search.is_worth_beginning_again(speed, done) {
+        if must_leave || attempt.search.is_worth_beginning_again(speed, done) {
             self.replay_again_on(to, None);
         }
     }

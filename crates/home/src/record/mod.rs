@@ -10,7 +10,7 @@ pub mod timeline;
 
 use crate::link::StoredPages;
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use roam_os::clock::{self, Cpu};
@@ -62,6 +62,8 @@ pub struct Record {
     pub used_away: Locked<Usage>,
     /// The most memory that its bodies have reported since its latest image.
     pub peak_bytes: Locked<u64>,
+    /// Where the pages of its latest image are, if hosts keep them.
+    pub stored: Locked<Weak<StoredPages>>,
     pub children: Locked<Children>,
     /// See `calls` for the present count.
     pub tally: Locked<Tally>,
@@ -122,6 +124,7 @@ pub struct MoveOrder {
 
 impl MoveOrder {
     pub const BY_USER: &str = "its user moved it";
+    pub const FOR_SHUTDOWN: &str = "its host was shutting down";
 }
 
 #[derive(Default)]
@@ -217,6 +220,7 @@ impl Record {
             facts,
             used_away,
             peak_bytes,
+            stored: Locked::default(),
             children,
             tally,
             reading,

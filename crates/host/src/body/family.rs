@@ -56,8 +56,10 @@ impl Body {
         let bytes = |inheritance: &Option<Inheritance>| inheritance.as_ref().map_or(0, |it| ranges::bytes(&it.ranges));
         let (session, mut latest) = (&self.session, self.family.0.latest.lock().await);
         let (mut best, forks) = (from(&self.template), self.family.0.forks.get());
-        // For less, its host would fetch and keep more than it is spared.
-        let of_latest = from(&latest.snapshot).filter(|it| 2 * ranges::bytes(&it.ranges) >= it.template.contents.len);
+        // For less, its host would fetch and keep more than it is spared, unless the whole family is leaving.
+        let do_all_leave = session.runner.terms.borrow().is_shutting_down;
+        let of_latest = from(&latest.snapshot)
+            .filter(|it| do_all_leave || 2 * ranges::bytes(&it.ranges) >= it.template.contents.len);
         // A host whose owner needs it feeds nobody, and home could not step in.
         let may_feed = !session.runner.transport.is_gentle();
         if may_feed && bytes(&of_latest) > bytes(&best) {

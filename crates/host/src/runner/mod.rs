@@ -3,7 +3,9 @@
 mod ports;
 mod watchdog;
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use roam_net::blob::BlobRegistry;
@@ -19,10 +21,15 @@ use self::ports::Ports;
 use self::watchdog::Watchdog;
 pub use self::watchdog::{Rush, TakenOver};
 
+/// A daemon's answer is late after the first. After the second the daemon is taken to hang, and the runner acts for it.
+const ANSWER_PATIENCE: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+
 pub struct Runner {
     pub spec: RunnerSpec,
     pub daemon: LineSender<FromRunner>,
     pub terms: watch::Sender<Terms>,
+    /// When it first asked for terms that have yet to come.
+    pub unanswered_since: Cell<Option<Instant>>,
     /// That of its bodies.
     pub cgroup: Cgroup,
     pub users_cgroup: Cgroup,
@@ -48,6 +55,7 @@ impl Runner {
         Ok(Self {
             watchdog: Watchdog::start(own.child(guests), daemon.clone(), terms.subscribe()),
             terms,
+            unanswered_since: Cell::new(None),
             cgroup: own.child(&spec.cgroup),
             users_cgroup: own.child(users),
             guests_cgroup: own.child(guests),
@@ -59,6 +67,27 @@ impl Runner {
             tracer,
             identity,
         })
+    }
+
+    pub fn ask_for_terms(&self) {
+        if self.unanswered_since.get().is_none() {
+            self.unanswered_since.set(Some(Instant::now()));
+            self.daemon.send(FromRunner::AskTerms);
+        }
+    }
+
+    /// Whether the daemon is gone or hangs.
+    pub fn is_unattended(&self) -> bool {
+        self.daemon.is_away() || self.unanswered_for() >= ANSWER_PATIENCE.1
+    }
+
+    /// Whether the daemon is slow to answer, and the runner has had no time yet to act for it.
+    pub fn is_answer_late(&self) -> bool {
+        !self.daemon.is_away() && (ANSWER_PATIENCE.0..3 * ANSWER_PATIENCE.1).contains(&self.unanswered_for())
+    }
+
+    fn unanswered_for(&self) -> Duration {
+        self.unanswered_since.get().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Again for each link, since a daemon that starts removes those that are empty.

@@ -69,6 +69,8 @@ pub struct Session {
     /// From the latest renewal, to be echoed.
     token: Cell<u64>,
     pub may_home_sleep: Cell<bool>,
+    /// When home last sent `ToHost::Evacuating`.
+    pub last_evacuating: Cell<Option<Instant>>,
     lapsed: Cell<bool>,
     resting: Cell<bool>,
     replaced: Notify,
@@ -123,6 +125,7 @@ impl Session {
             lease: Cell::new(lease),
             token: Cell::new(0),
             may_home_sleep: Cell::new(false),
+            last_evacuating: Cell::new(None),
             lapsed: Cell::new(false),
             resting: Cell::new(false),
             replaced: Notify::new(),
@@ -289,7 +292,10 @@ impl Session {
             if self.resting.replace(must_rest) != must_rest || self.is_logged {
                 self.wake_bodies();
             }
-            self.templates.sweep(&self.fetcher);
+            // The last of a family to leave share little of a snapshot here, but their next host has it already.
+            if !self.runner.terms.borrow().is_shutting_down {
+                self.templates.sweep(&self.fetcher);
+            }
             for epoch in roam_faults::byzantine::usurped_epochs() {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
@@ -315,7 +321,12 @@ impl Session {
             queued_ns: part(times.queued_ns, before.queued_ns),
         };
         let is_loading = self.fetcher.is_fetching() || self.inputs.has_loaders();
-        let report = |slot: &Rc<Slot>| Some((slot.epoch, Report { is_loading, ..slot.report(per_call)? }));
+        let report = |slot: &Rc<Slot>| {
+            let report = slot.report(per_call)?;
+            // Home would take the node for full.
+            let is_paused = report.is_paused && (slot.on_disk.get().is_some() || !self.runner.is_answer_late());
+            Some((slot.epoch, Report { is_loading, is_paused, ..report }))
+        };
         slots.values().filter_map(report).collect()
     }
 

@@ -52,6 +52,10 @@ impl Images {
         self.is_owed.set(true);
     }
 
+    pub fn count(&self) -> usize {
+        self.kept.borrow().len()
+    }
+
     pub fn are_awaiting_home(&self) -> bool {
         self.is_owed.get() && !self.kept.borrow().is_empty()
     }

@@ -85,6 +85,15 @@ impl Templates {
         Ok(snapshot)
     }
 
+    pub fn has_asked_for(&self, id: FileId) -> bool {
+        self.fetched.borrow().contains_key(&id)
+    }
+
+    pub fn blob(&self, id: FileId) -> Option<Arc<Blob>> {
+        let fetched = || self.fetched.borrow().get(&id)?.get().cloned();
+        self.snapshots.borrow().get(&id).cloned().or_else(fetched).map(|template| template.blob.clone())
+    }
+
     pub fn sweep(&self, fetcher: &Fetcher) {
         self.discard(fetcher, |template| {
             if template.used.get().elapsed() > LINGER && (Rc::strong_count(template) > 1 || template.is_shared()) {

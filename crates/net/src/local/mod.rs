@@ -1,5 +1,6 @@
 //! The daemon's unix socket, as it and the keepers, runners and commands of its node use it.
 
+pub mod last_call;
 mod line;
 mod socket;
 

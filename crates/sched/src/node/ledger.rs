@@ -279,9 +279,13 @@ impl Ledger {
             reserve_bytes: self.limits().reserve_bytes,
             is_urgent: self.capacity.owner_is_nearly_out(),
             is_gentle: self.owner_needs_every_core(),
-            is_shutting_down: self.drain == Some(Pressure::Shutdown),
+            is_shutting_down: self.is_shutting_down(),
             ..Terms::default()
         }
+    }
+
+    pub fn is_shutting_down(&self) -> bool {
+        self.drain == Some(Pressure::Shutdown)
     }
 
     pub fn part(&self, key: JobKey) -> Part {

@@ -83,7 +83,7 @@ impl Process {
             order.to = Err(anyhow!("its home has no room for it"));
         }
         if let Ok(to) = &order.to {
-            self.consider_new_replay(self.node_of(to.as_ref()));
+            self.consider_new_replay(self.node_of(to.as_ref()), order.reason == MoveOrder::FOR_SHUTDOWN);
         }
         let MoveOrder { to, reason, asker } = order;
         let cause = Cause::Order { to: to.as_ref().ok().map(|to| self.node_of(to.as_ref())), reason, asker };

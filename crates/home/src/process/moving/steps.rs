@@ -382,9 +382,9 @@ impl Process {
         if let Some(new) = new.body() {
             new.order(Order::End(self.pid));
             if let Ok(image) = self.image() {
-                self.past_moves
-                    .failed_to_inherit
-                    .extend(image.inheritance.is_some().then(|| new.host.peer.node.clone()));
+                // Pages are sent only to a body that has its inheritance.
+                let may_have_failed = image.inheritance.is_some() && !self.transit().is_sending();
+                self.past_moves.failed_to_inherit.extend(may_have_failed.then(|| new.host.peer.node.clone()));
                 self.placing.failed_on(new.host.peer.node.clone());
             }
         }

@@ -42,6 +42,9 @@ pub fn build(handle: BodyHandle, plan: Box<Plan>) {
             let Some(inheritance) = &image.inheritance else {
                 return Ok((session.sandbox.fork_body(image.pid, &handle.wakeup).await?, files, None));
             };
+            if !session.templates.has_asked_for(inheritance.template.contents) {
+                growth::confirm_template(&session, inheritance.template.contents.len).await?;
+            }
             let template = session.templates.get(&session.sandbox, &session.fetcher, &inheritance.template).await?;
             Ok((template.fork_body(&session.sandbox, image.pid, &handle.wakeup).await?, files, Some(template)))
         };
@@ -59,6 +62,9 @@ pub fn build(handle: BodyHandle, plan: Box<Plan>) {
 
 fn make_way(session: &Session, image: &Image) -> anyhow::Result<()> {
     memory::check(image)?;
+    // Home may still count on a grant from before the shutdown.
+    let is_guest = session.runner.spec.home != session.runner.spec.node.node;
+    ensure!(!is_guest || !session.runner.terms.borrow().is_shutting_down, "it is shutting down");
     ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
     let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
     ensure!(fit, "it uses registers that this CPU lacks");

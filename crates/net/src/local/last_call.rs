@@ -1,0 +1,81 @@
+//! How `roam drain --shutdown` reaches the node's runners, whether or not they have a daemon.
+//!
+//! Each runner has a socket in a folder that is root's alone. A connection tells it of the shutdown, and is answered by a [`Stake`].
+//! Runners outlive upgrades, so that must stay the same in every protocol.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::frame;
+
+const STAKE_LIMIT_BYTES: usize = 64;
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What a job would lose if the machine went down now.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Stake {
+    pub guests: u64,
+    pub images: u64,
+    /// The guests' memory.
+    pub bytes: u64,
+    /// How long ago its home has said that they are on their way.
+    pub since_sign: Option<Duration>,
+}
+
+pub struct Door {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl Door {
+    pub fn open(daemon_socket: &Path) -> io::Result<Self> {
+        let path = folder(daemon_socket).join(std::process::id().to_string());
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder(daemon_socket))?;
+        // A runner that was killed has left its socket.
+        let _ = fs::remove_file(&path);
+        Ok(Self { listener: UnixListener::bind(&path)?, path })
+    }
+
+    pub async fn answer(&self, heed: impl FnOnce() -> Stake) -> io::Result<()> {
+        let (mut caller, _) = self.listener.accept().await?;
+        frame::write(&mut caller, &heed()).await
+    }
+}
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// Tells every runner. One that does not answer is taken to have a guest.
+pub async fn give(daemon_socket: &Path) -> io::Result<Vec<Stake>> {
+    let doors = match fs::read_dir(folder(daemon_socket)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        doors => doors?,
+    };
+    let answers = JoinSet::from_iter(doors.flatten().map(|door| timeout(ANSWER_PATIENCE, ask(door.path()))));
+    let unknown = Stake { guests: 1, ..Stake::default() };
+    Ok(answers.join_all().await.into_iter().map(|answer| answer.ok().and_then(Result::ok).unwrap_or(unknown)).collect())
+}
+
+async fn ask(door: PathBuf) -> io::Result<Stake> {
+    match UnixStream::connect(door).await {
+        Err(error) if matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::NotFound) => {
+            Ok(Stake::default())
+        }
+        runner => frame::read(&mut runner?, STAKE_LIMIT_BYTES).await,
+    }
+}
+
+fn folder(daemon_socket: &Path) -> PathBuf {
+    daemon_socket.with_extension("runners")
+}
