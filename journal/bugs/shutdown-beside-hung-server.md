@@ -15,4 +15,4 @@ Home also asks while one of the evacuation's orders has been unanswered for half
 `tests/cases/shutdown-beside-hung-server`.
 
 ## Cost
-Such a guest can delay a shutdown for the whole five minutes. If the server stalls for longer, it is still lost.
+Such a guest can delay a shutdown for the whole five minutes. If the server stalls for longer, it is still lost: to move it would take carrying a call that is under way from one body to the next. `shutdown-beside-dead-server` shows that, and is expected to fail.

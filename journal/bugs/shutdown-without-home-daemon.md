@@ -19,4 +19,4 @@ Also, the waits for the policy and for room could add up to 21 s with no sign to
 `tests/cases/shutdown-without-home-daemon`.
 
 ## Cost
-Home's spare memory is then judged by its daemon's last word.
+Home's spare memory is then judged by its daemon's last word. A guest that is too large for home waits five minutes for that daemon, and is then lost (`shutdown-without-small-homes-daemon`, expected to fail).

@@ -69,6 +69,11 @@ impl Runner {
         })
     }
 
+    /// Then its bodies are replays, and no guests.
+    pub fn is_at_home(&self) -> bool {
+        self.spec.home == self.spec.node.node
+    }
+
     pub fn ask_for_terms(&self) {
         if self.unanswered_since.get().is_none() {
             self.unanswered_since.set(Some(Instant::now()));

@@ -280,7 +280,7 @@ impl Session {
 
     async fn keep_lease(&self, bytes: &Resumable) -> anyhow::Result<()> {
         // Home's own runner is paused together with its keeper, and may hold the only copy of an image.
-        let is_at_home = self.runner.spec.home == self.runner.spec.node.node;
+        let is_at_home = self.runner.is_at_home();
         loop {
             let asked_ns = lease_now_ns();
             if self.lease.get().is_abandoned(asked_ns, self.is_logged || self.may_home_sleep.get()) && !is_at_home {

@@ -63,8 +63,7 @@ pub fn build(handle: BodyHandle, plan: Box<Plan>) {
 fn make_way(session: &Session, image: &Image) -> anyhow::Result<()> {
     memory::check(image)?;
     // Home may still count on a grant from before the shutdown.
-    let is_guest = session.runner.spec.home != session.runner.spec.node.node;
-    ensure!(!is_guest || !session.runner.terms.borrow().is_shutting_down, "it is shutting down");
+    ensure!(session.runner.is_at_home() || !session.runner.terms.borrow().is_shutting_down, "it is shutting down");
     ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
     let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
     ensure!(fit, "it uses registers that this CPU lacks");
