@@ -82,9 +82,14 @@ pub fn nodes() -> Result<Vec<NodeRow>> {
 /// For a command that can do without a daemon, and so neither waits long for it nor becomes its version.
 pub fn nodes_if_told() -> Vec<NodeRow> {
     MAY_START_OVER.store(false, Ordering::Relaxed);
+    nodes_within(RESTART_PATIENCE).unwrap_or_default()
+}
+
+pub fn nodes_within(patience: Duration) -> Result<Vec<NodeRow>> {
     let (sender, answer) = std::sync::mpsc::channel();
-    std::thread::spawn(move || sender.send(nodes().unwrap_or_default()));
-    answer.recv_timeout(RESTART_PATIENCE).unwrap_or_default()
+    std::thread::spawn(move || sender.send(nodes()));
+    let silence = || format!("the daemon has not answered in {patience:?}; `systemctl restart roam` harms no job");
+    answer.recv_timeout(patience).ok().with_context(silence)?
 }
 
 pub fn socket_path() -> PathBuf {

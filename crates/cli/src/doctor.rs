@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use roam_daemon::doctor::{self, Verdict};
@@ -10,7 +11,8 @@ use roam_daemon::doctor::{self, Verdict};
 use crate::client;
 
 pub fn run(config: Option<PathBuf>, json: bool) -> Result<ExitCode> {
-    let (findings, out) = (doctor::examine(config, client::nodes())?, &mut io::stdout().lock());
+    let (findings, out) =
+        (doctor::examine(config, client::nodes_within(Duration::from_secs(10)))?, &mut io::stdout().lock());
     if json {
         writeln!(out, "{}", serde_json::to_string(&findings)?)?;
     } else {

@@ -1,28 +1,32 @@
 //! The checks of this node's place in its cluster.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
 use roam_net::enrolment::{self, Authority, Term};
-use roam_net::frame;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door};
 use roam_net::version::Protocol;
+use roam_net::{frame, proof};
 use roam_protocol::Peer;
 use roam_protocol::listing::{NodeRow, NodeState};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Findings;
-use crate::Settings;
 use crate::cpus::BASELINES;
 use crate::peers::{Request, Response};
 use crate::trouble::some_of;
+use crate::{Settings, roster};
 
 /// So many nodes that are up are called on, and as many that are down.
 const SAMPLE: usize = 16;
+/// So many are challenged. Each takes one of the few ports that the daemon needs too.
+const PROOFS: usize = 3;
+const ANSWER_PORTS: &str = "288 to 307";
 const PATIENCE: Duration = Duration::from_secs(12);
 
 pub fn certificate(found: &mut Findings, settings: &Settings) -> Option<Identity> {
@@ -102,7 +106,12 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
         (*row, timeout(PATIENCE, visit(identity, row)).await.unwrap_or_else(late))
     }));
     let (mut no_udp, mut no_tcp, mut no_way_back) = (Vec::new(), Vec::new(), Vec::new());
-    for (row, outcome) in visits.await {
+    let proofs = join_all(up.iter().take(PROOFS).map(|row| proof::prove(identity, row.address)));
+    let (visits, proofs) = tokio::join!(visits, proofs);
+    if proofs.iter().all(Result::is_err) && visits.iter().take(proofs.len()).any(|(_, outcome)| outcome.is_ok()) {
+        found.fail(format!("no node's answer reaches this one; open UDP ports {ANSWER_PORTS} here"));
+    }
+    for (row, outcome) in visits {
         match (row.state == NodeState::Down, outcome) {
             (true, Ok(_)) | (_, Ok(Response::CalledBack { is_heard: false, .. })) => no_udp.push(row),
             (false, Err(_)) => no_tcp.push(row),
@@ -114,7 +123,11 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
     for (rows, trouble, remedy) in [
         (&no_udp, "TCP but no gossip reaches", format!("open UDP port {port} at both ends")),
         (&no_tcp, "gossip but no TCP reaches", format!("open TCP port {port} there")),
-        (&no_way_back, "this node cannot be called by", format!("open TCP port {port} here, or set `address`")),
+        (
+            &no_way_back,
+            "this node cannot be called by",
+            format!("open TCP port {port} here, or set `address`, or open UDP ports {ANSWER_PORTS} there"),
+        ),
     ] {
         if !rows.is_empty() {
             found.fail(format!("{trouble} {}; {remedy}", names(rows)));
@@ -122,8 +135,12 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
     }
 
     let is_alone = up.is_empty() && foreign.is_empty() && no_udp.is_empty();
-    let authority = Authority::open(&settings.identity());
-    let mut members = authority.map(|authority| authority.members(&identity.register().current())).unwrap_or_default();
+    let (authority, charter) = (Authority::open(&settings.identity()), identity.register().current());
+    // The certificates in an old backup may have been renewed since.
+    let known = |authority: Authority| {
+        authority.members(&charter).into_iter().chain(roster::read(settings, &charter).into_keys())
+    };
+    let mut members = BTreeSet::from_iter(authority.into_iter().flat_map(known));
     members.retain(|member| member != identity.node());
     if is_alone && !members.is_empty() && !nodes.is_empty() {
         found.fail(format!(

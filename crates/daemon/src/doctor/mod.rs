@@ -6,10 +6,11 @@ mod machine;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use roam_net::enrolment::is_member;
 use roam_protocol::listing::NodeRow;
 use serde::Serialize;
 
-use crate::Settings;
+use crate::{Settings, preflight};
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -38,7 +39,10 @@ pub fn examine(config: Option<PathBuf>, nodes: Result<Vec<NodeRow>>) -> Result<V
     let (mut found, flags) = (Findings::default(), Settings { config, ..Settings::default() });
     let read = flags.clone().with_file();
     match &read {
-        Ok(settings) => found.about("settings").ok(format!("{} has no mistake", settings.file().display())),
+        Ok(settings) => match is_member(&settings.identity()).then(|| preflight::check(settings)) {
+            Some(Err(error)) => found.about("settings").fail(format!("{error:#}")),
+            _ => found.about("settings").ok(format!("{} has no mistake", settings.file().display())),
+        },
         Err(error) => found.about("settings").fail(format!("{error:#}")),
     }
     let settings = read.unwrap_or(flags);
