@@ -96,8 +96,21 @@ impl Search {
         speed < SPEEDS.0 || speed < SPEEDS.1.min(1.0 - done) && !self.has_tried_enough_hosts()
     }
 
-    /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.
     pub async fn run(
+        self,
+        job: &Arc<Job>,
+        pid: Pid,
+        wanted: Option<NodeId>,
+        memory_bytes: u64,
+    ) -> anyhow::Result<ReservedHost> {
+        tokio::select! {
+            found = self.await_room(job, pid, wanted, memory_bytes) => found,
+            () = job.daemon.until_foreign() => bail!("its home has been restarted into another protocol, so it can get no host"),
+        }
+    }
+
+    /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.
+    async fn await_room(
         self,
         job: &Arc<Job>,
         pid: Pid,

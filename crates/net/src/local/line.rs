@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roam_protocol::local::{FromKeeper, FromRunner, Hello, KeeperSpec, RunnerSpec, ToKeeper, ToRunner};
+use roam_protocol::local::{FromKeeper, FromRunner, Hello, KeeperSpec, Request, RunnerSpec, ToKeeper, ToRunner};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::UnixStream;
@@ -50,6 +50,8 @@ struct Backlog {
     frames: VecDeque<Vec<u8>>,
     writing: bool,
     daemon_away: bool,
+    /// The daemon speaks another protocol, and so answers nothing.
+    daemon_foreign: bool,
     /// How many daemons have gone.
     breaks: u64,
 }
@@ -91,6 +93,10 @@ impl<T: Serialize> LineSender<T> {
         self.backlog.borrow().daemon_away
     }
 
+    pub async fn until_foreign(&self) {
+        let _ = self.backlog.subscribe().wait_for(|backlog| backlog.daemon_foreign && !backlog.daemon_away).await;
+    }
+
     pub async fn until_away(&self) {
         let _ = self.backlog.subscribe().wait_for(|backlog| backlog.daemon_away).await;
     }
@@ -118,8 +124,9 @@ fn open<Out, In: DeserializeOwned + Send + 'static>(path: PathBuf, hello: Hello)
     tokio::spawn(async move {
         loop {
             if let Ok((reader, writer)) = connect(&path, &hello).await {
-                backlog.send_modify(|backlog| backlog.daemon_away = false);
+                backlog.send_modify(|backlog| (backlog.daemon_away, backlog.daemon_foreign) = (false, false));
                 let error = tokio::select! {
+                    never = note_if_foreign(&path, &backlog), if matches!(hello, Hello::Keeper(_)) => match never {},
                     error = receive(reader, &inbox) => error,
                     error = transmit(writer, &backlog) => error,
                 };
@@ -142,6 +149,18 @@ async fn connect(path: &Path, hello: &Hello) -> io::Result<(Reader, Writer)> {
     let (reader, mut writer) = split(socket);
     writer.send_frame(&super::opening(hello)?, None).await?;
     Ok((reader, writer))
+}
+
+/// The first daemon has started this process. A later one shows its protocol only in how it answers a command.
+async fn note_if_foreign(path: &Path, backlog: &watch::Sender<Backlog>) -> Infallible {
+    let is_later = backlog.borrow().breaks > 0;
+    if is_later
+        && let Ok((mut reader, _writer)) = connect(path, &Hello::Command(Request::Nodes)).await
+        && let Ok(((), Some(_program))) = reader.recv(MESSAGE_LIMIT_BYTES).await
+    {
+        backlog.send_modify(|backlog| backlog.daemon_foreign = true);
+    }
+    std::future::pending().await
 }
 
 async fn receive<T: DeserializeOwned>(mut reader: Reader, inbox: &mpsc::Sender<Incoming<T>>) -> io::Error {
