@@ -16,6 +16,9 @@ use super::token::Secret;
 use crate::charter::Holder;
 
 const PURPOSE: &[u8] = b"roam application";
+/// The refusal after which a newcomer makes another key.
+pub(super) const REVOKED_KEY: &str =
+    "the key of this machine's last attempt has been revoked; try again, with the same token";
 
 #[derive(Serialize, Deserialize)]
 pub struct Application {

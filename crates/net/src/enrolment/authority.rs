@@ -173,6 +173,11 @@ impl Authority {
         Ok(())
     }
 
+    pub(super) fn has_revoked(&self, node: &NodeId, key: &PublicKey) -> Result<bool> {
+        let holder = Holder::of(self.sign(node, key, u64::MAX)?.der())?;
+        Ok(Register::open(&self.identity)?.current().bars(&holder))
+    }
+
     pub(super) fn certify(&self, node: &NodeId, key: &PublicKey) -> Result<Credentials> {
         let register = Register::open(&self.identity)?;
         let charter = self.united(&register)?;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use roam_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::application::Application;
+use super::application::{Application, REVOKED_KEY};
 use super::authority::{Authority, INVITATIONS, POINT_BYTES, PublicKey};
 use super::credentials::{Credentials, SECRET, cluster_of, flush, write_file_with};
 use super::token::{Secret, Token};
@@ -81,6 +81,7 @@ impl Authority {
         ensure!(!invitation.is_copy, "the token's record is from a backup, so it may have been used since; {ADVICE}");
         ensure!(public_key.len() == POINT_BYTES, "the node's key is not of the kind that roam uses");
         self.check_vacancy(node, was_met)?;
+        ensure!(!self.has_revoked(node, &PublicKey(public_key))?, REVOKED_KEY);
         let used = match invitation.spare_uses.checked_sub(1) {
             Some(spare_uses) => Invitation { spare_uses, ..invitation },
             None => Invitation { used_by: Some(node.clone()), ..invitation },

@@ -21,7 +21,7 @@ use tokio::sync::Mutex;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::application::{Application, PendingKey};
+use super::application::{Application, PendingKey, REVOKED_KEY};
 use super::authority::{Authority, check_name};
 use super::credentials::{Credentials, SECRET, check_room, cluster_of, flush, is_member, write_file};
 use super::token::Token;
@@ -120,7 +120,7 @@ async fn apply(mut stream: TlsStream<TcpStream>, inviter: &str, token: &Token, n
         frame::read::<Result<Welcome, String>>(&mut stream, WELCOME_LIMIT_BYTES).await
     });
     let answer = answer.await.context("asking to join; try again")?;
-    if answer.is_err() && pending.is_new {
+    if answer.as_ref().is_err_and(|refusal| pending.is_new || refusal == REVOKED_KEY) {
         pending.remove();
     }
     let welcome = answer.map_err(|refusal| anyhow!(refusal))?;
