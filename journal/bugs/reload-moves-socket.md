@@ -1,6 +1,6 @@
 # A reload that changes `socket` cuts the daemon off from running jobs
 
-Found by a model testing the operator's tools, at 8b984cf8. Still open; no fix has been tried.
+Found by a model testing the operator's tools, at 8b984cf8.
 
 ## How it shows
 The check passes and the daemon starts anew. `roam guests` and `roam ps` are then empty. `roam drain --shutdown` exits 0 with the guest still there, and the power-off ends it by SIGPWR.
@@ -12,5 +12,9 @@ It breaks T1, T8 and M9.
 Keepers and runners look for the daemon only at the path in their spec. `confirm_reload` does not wait for a socket that is yet to be made.
 By reading, not run: the unit's `roam drain --shutdown`, `roam-sleep.service` and `before-network-sleeps` know only the default path. So with this setting no shutdown or suspend would move guests off, even without a reload.
 
+## Fix
+A daemon with jobs or guests refuses such a reload, and goes on as it was. `confirm-reload` waits for a socket that is not there yet.
+A restart cannot be refused. `tests/cases/restart-moves-socket` shows that, and is expected to fail.
+
 ## Test
-`tests/cases/reload-moves-socket`, which is expected to fail. It failed 3 of 3 runs, and passes with `CONTROL=1`.
+`tests/cases/reload-moves-socket`. Before the fix it failed 3 of 3 runs, and passed with `CONTROL=1`.

@@ -43,11 +43,13 @@ pub fn check(settings: &Settings) -> Result<()> {
     let wanted = settings.listening_address();
     let held = held_port.map(|port| vec![port]).or_else(|| ports::of_daemon(&socket).ok());
     let is_new = |address: &SocketAddr| held.as_ref().is_some_and(|held| !held.contains(&address.port()));
+    let trial = |address| if is_new(&address) { address } else { SocketAddr::new(address.ip(), 0) };
     // A daemon goes on without metrics, so only root's own check minds them.
-    if let Some(metrics) = settings.metrics.and_then(|it| it.0).filter(|it| held_port.is_none() && is_new(it)) {
-        TcpListener::bind(metrics).map_err(|error| anyhow!(trouble::listening("TCP", metrics, "metrics", &error)))?;
+    if let Some(metrics) = settings.metrics.and_then(|it| it.0).filter(|_| held_port.is_none()) {
+        TcpListener::bind(trial(metrics))
+            .map_err(|error| anyhow!(trouble::listening("TCP", metrics, "metrics", &error)))?;
     }
-    let address = if is_new(&wanted) { wanted } else { SocketAddr::new(wanted.ip(), 0) };
+    let address = trial(wanted);
     let refusal = |transport, error| anyhow!(trouble::listening(transport, address, "port", &error));
     TcpListener::bind(address).map_err(|error| refusal("TCP", error))?;
     UdpSocket::bind(address).map_err(|error| refusal("UDP", error))?;

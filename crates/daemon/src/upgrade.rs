@@ -136,15 +136,17 @@ pub fn confirm_reload() -> Result<()> {
     // The clock may have been set back since.
     let changed = if changed.elapsed().is_ok() { changed } else { SystemTime::now() - IDLE_CHECK };
     loop {
-        let started = fs::metadata(settings.socket()).and_then(|it| it.modified()).context("no daemon is running")?;
-        if started > changed {
+        let started = fs::metadata(settings.socket()).and_then(|it| it.modified());
+        if started.as_ref().is_ok_and(|started| *started > changed) {
             return Ok(());
         }
         ensure!(
             start.elapsed() < 2 * COMMAND_PATIENCE,
             "the settings that the daemon read at {} are still in force. Its log says why. If it awaits an upgrade, it \
              takes up the new ones when it switches, which `systemctl restart roam` does at once",
-            humantime::format_rfc3339_seconds(started)
+            humantime::format_rfc3339_seconds(
+                started.context("no daemon has made `socket`; if one is running, its log says why")?
+            )
         );
         std::thread::sleep(Duration::from_millis(20));
     }
@@ -187,13 +189,17 @@ impl Daemon {
         let (versions, port) = (&self.versions, self.settings.port());
         versions.awaited.set(None);
         let protocol = protocol_of(&versions.program, port).await?;
+        let flags = versions.flags.clone();
+        let (changed, settings) = tokio::task::spawn_blocking(|| (last_change(&flags), flags.with_file())).await?;
+        ensure!(
+            settings.iter().all(|settings| settings.socket() == self.settings.socket()) || self.is_without_jobs(),
+            "running jobs and guests would not find the new `socket`; reload when there are none"
+        );
         if protocol == Protocol::own() || self.is_without_jobs() {
             return Ok(Some(Successor::Installed));
         }
         tracing::info!(%protocol, "the installed program speaks another protocol, and starts when no job is left here");
         versions.awaited.set(Some(protocol));
-        let flags = versions.flags.clone();
-        let (changed, settings) = tokio::task::spawn_blocking(|| (last_change(&flags), flags.with_file())).await?;
         // Even for a new comment, since `confirm_reload` cannot tell that from a new value.
         if settings? == self.settings && changed == versions.settings_changed {
             return Ok(None);
