@@ -49,7 +49,4 @@ A truncation zaps the changed pages of all private mappings, and nothing else re
 - While a job has a mapped file with a writer, or mapped data on a server, all its replies pass the tracing thread.
 
 ## What is left
-All of these are by reading.
-- A truncation is still known only roughly if it comes from outside the job and the mapping was made writable by `mprotect` while away. On a server it is not known at all once the file has grown again: a mapping of the keeper's would keep the file open, and FUSE would then refuse to remove its folder.
-- On overlayfs, and without BPF, a store from outside the job may be noticed only when its writer has let go. So may one to a file of root's under `/usr`, or to a large file on tmpfs through the very descriptor from which the guest mapped it, if the shared mapping comes and goes between two looks.
-- A library on a server that another client rewrites in place can show old bytes for a quarter of a second after `stat` has shown the change, or on FUSE until its cached status has run out. Data can, if its server takes over a second to answer, or is a FUSE mount without `allow_other` and nobody opens or reads the file.
+See the later work on [stores](bugs/stores-unseen.md), [truncations](bugs/regrown-unseen.md) and [libraries on a server](bugs/library-changed-on-server.md).

@@ -20,4 +20,4 @@ Reads from any other FUSE file system go home again: 8,212 calls for 32 MB in pi
 
 ## What remains
 - A daemon that takes one of those names, and stores, goes unnoticed.
-- So does a store under a *private* mapping, as it always has. The only cure is to keep at home every process that maps a library from an unknown daemon.
+- So does a store under a *private* mapping of [a library or a large file](bugs/server-store-in-private-map.md).

@@ -8,7 +8,11 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
-static char bytes[1 << 20];
+#ifndef BYTES
+#define BYTES (1 << 20)
+#endif
+
+static char bytes[BYTES];
 static struct fuse_session *session;
 
 static void tell_status(fuse_req_t request, fuse_ino_t file, struct fuse_file_info *opening) {

@@ -398,8 +398,8 @@ pub enum Request {
         buffer: Option<EmptyBuffer>,
     },
     NoRoomForFrame(FailedFrame),
-    /// An `mprotect` is to make the files at these addresses executable. If a mount forbids that, the process comes home for it.
-    MayExecute(std::ops::Range<u64>),
+    /// An `mprotect` is to make the files at these addresses executable or writable. If home objects, the process comes home for it.
+    MayProtect(std::ops::Range<u64>, i32),
 }
 
 /// The untouched memory that a call may fill from a descriptor, and so add to the process.

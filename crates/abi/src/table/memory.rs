@@ -58,11 +58,7 @@ const NODES: Arg = Overwrite(size(2).nodes().at_most(4096), Written::OnSuccess);
 calls! {
     12 brk => BODY,
     9 mmap => MMAP,
-    10 mprotect => cases! {
-        has!(2: PROT_EXEC) => runner(Duty::Protect),
-        has!(2: PROT_WRITE) => BODY,
-        else runner(Duty::Protect),
-    },
+    10 mprotect => runner(Duty::Protect),
     11 munmap => runner(Duty::Unmap),
     25 mremap => runner(Duty::Remap),
     26 msync => both(Duty::Sync, &[Int, Int, Int]),

@@ -69,7 +69,7 @@ pub enum Duty {
     Populate,
     /// `madvise` that makes or removes guard regions, which the kernel of home or of the host may lack.
     Guard,
-    /// `mprotect` with `PROT_EXEC`, which home's mount may refuse for a file although the host allows it for the copy.
+    /// `mprotect`. Home's mount may refuse `PROT_EXEC` for a file, and home has to watch for truncations once a copy is writable.
     /// Or without `PROT_WRITE`, which may take away the buffer of a call that is at home.
     Protect,
     Unmap,

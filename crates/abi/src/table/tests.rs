@@ -69,7 +69,7 @@ fn only_these_calls_ever_run_in_the_body() {
     assert_eq!(
         names.join(" "),
         "arch_prctl brk futex get_robust_list getitimer getpid getrandom gettid madvise mbind membarrier mincore mmap \
-         mprotect prctl restart_syscall sched_yield set_robust_list set_tid_address sigaltstack"
+         prctl restart_syscall sched_yield set_robust_list set_tid_address sigaltstack"
     );
 }
 

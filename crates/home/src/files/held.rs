@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
-use roam_net::blob::{Blob, Place};
 use roam_os::canary::Canary;
 use roam_os::locked::Locked;
 use roam_os::writers::{self, Drops};
@@ -16,7 +16,7 @@ use roam_protocol::image::FileId;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::mapped::{Identity, Mapped, Stamp, Version};
-use super::server::Remote;
+use super::pushes::{Opened, Pushes, has_bytes};
 
 /// For one file. Further parts of it share one that covers it all.
 const MOST_CANARIES: usize = 64;
@@ -50,6 +50,7 @@ pub struct Held {
     pub(super) confirmed_uses: Locked<u64>,
     /// Set if it is on a server, and a body has a copy for a shared mapping.
     pages: OnceLock<Arc<CachedPages>>,
+    pushes: Pushes,
     /// Locked while one is being placed, so that processes which leave together share it.
     canaries: Mutex<Vec<Canary>>,
     /// The least that `note_length` has found.
@@ -61,7 +62,7 @@ pub struct Held {
 /// The pages that home's kernel has of a server's file. They are what a mapping at home shows, and change only by being dropped.
 struct CachedPages {
     /// Kept, since each `open` may drop them all.
-    opened: Arc<Remote<Arc<File>>>,
+    opened: Opened,
     drops: Drops,
     /// The drops from before they were last found to be those of the copy.
     same_at: Locked<Option<Drops>>,
@@ -79,9 +80,20 @@ impl Watch {
     pub fn hold(self: &Arc<Self>, file: &Mapped) -> Arc<Held> {
         let mut known = self.held.borrow_mut();
         known.upgrade().unwrap_or_else(|| {
-            let (watch, file, (copied, opened, uses, confirmed_uses, pages, canaries, least_len)) =
+            let (watch, file, (copied, opened, uses, confirmed_uses, pages, pushes, canaries, least_len)) =
                 (self.clone(), file.clone(), Default::default());
-            let held = Arc::new(Held { file, watch, copied, opened, uses, confirmed_uses, pages, canaries, least_len });
+            let held = Arc::new(Held {
+                file,
+                watch,
+                copied,
+                opened,
+                uses,
+                confirmed_uses,
+                pages,
+                pushes,
+                canaries,
+                least_len,
+            });
             *known = Arc::downgrade(&held);
             held
         })
@@ -103,22 +115,26 @@ impl Watch {
 }
 
 impl Held {
-    /// How many writers it is known to have at home. Negative while it is being run as a program.
+    /// How many writers it has at home. Negative while it is being run as a program. Where the kernel does not tell, only
+    /// installed software is taken to have none.
     pub(super) fn writers(&self) -> i32 {
-        writers::count(self.file.place.as_fd()).unwrap_or(0)
+        let is_constant = || self.file.cached_version().is_some_and(|version| self.file.is_constant(&version));
+        writers::count(self.file.place.as_fd()).unwrap_or_else(|_| (!is_constant()).into())
     }
 
     /// Whether it still has the bytes that were copied, as far as home's kernel knows. Asks no server.
     pub(super) fn is_intact(&self, has_lost_writer: bool) -> bool {
-        let has_strangers = |own: bool| has_lost_writer || self.writers() > own.into();
-        if self.watch.is_guarded.get() && (self.file.server.is_local() || has_strangers(false)) {
-            return !has_strangers(false);
+        let (server, has_had_writer) = (&self.file.server, || has_lost_writer || self.writers() > 0);
+        if self.watch.is_guarded.get() && (server.is_local() || has_had_writer()) {
+            return !has_had_writer();
         }
-        // A file that can be compared needs no guess at who its writer is.
-        let is_own_writer = self.file.is_writer && self.watch.stamp.len > MOST_COMPARED_BYTES;
+        // An overlay counts neither a writer's mappings, nor a writer that has only a mapping left.
+        if server.copies_up() && has_lost_writer {
+            return false;
+        }
         // The first store through a mapping that has gone again has changed the file's times, where any does.
         let may_differ = writers::is_mapped_for_stores(self.file.place.as_fd())
-            || self.file.server.hides_mapped_writes() && has_strangers(is_own_writer)
+            || (server.hides_mapped_writes() || server.copies_up()) && has_had_writer()
             || self.pages.get().is_some_and(|pages| pages.differ.get())
             || self.file.cached_version().is_some_and(|version| version.stamp() != self.watch.stamp);
         !may_differ || self.has_same_bytes()
@@ -134,6 +150,16 @@ impl Held {
         len <= MOST_COMPARED_BYTES
             && self.file.local_version().is_some_and(|version| version.len == len)
             && self.copied.get().is_none_or(is_same)
+    }
+
+    /// Whether its FUSE daemon has put other bytes into home's cache. That is not known of a large file.
+    pub(super) async fn has_pushed_bytes(&self, patience: Duration) -> Option<bool> {
+        let is_compared = |id: &FileId| id.len <= MOST_COMPARED_BYTES && self.file.server.may_store();
+        let id = self
+            .copied
+            .get()
+            .filter(|id| is_compared(id) && self.file.is_served_data() && !self.watch.has_changed())?;
+        self.pushes.have_changed(&self.file, id, patience).await
     }
 
     /// From now on `is_in_doubt` tells of each page that home's kernel drops. Fails unless mappings show just those pages.
@@ -182,9 +208,8 @@ impl Held {
         let (pages, id, server) = (self.pages.get()?.clone(), self.copied.get()?, self.file.server.clone());
         let drops = pages.drops.now();
         tokio::spawn(async move {
-            let name = move |file: &Arc<File>| Ok(Blob::of(Place::file(file.clone(), id.len), id.audience)?.id);
-            match server.unless_stalled(id.len, pages.opened.clone().run(name)).await {
-                Ok(name) if name == id => pages.same_at.set(Some(drops)),
+            match server.unless_stalled(id.len, has_bytes(pages.opened.clone(), id)).await {
+                Ok(true) => pages.same_at.set(Some(drops)),
                 _ => pages.differ.set(true),
             }
             drop(turn);
@@ -207,7 +232,8 @@ impl Held {
     }
 
     pub(super) fn note_length(&self) {
-        let len = self.file.local_version().map(|version| version.len);
+        // A FUSE mount that refuses the keeper gives an empty status.
+        let len = self.file.cached_version().filter(Version::is_file).map(|version| version.len);
         self.least_len.update(|least| len.into_iter().chain(least).min());
     }
 

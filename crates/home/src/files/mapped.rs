@@ -12,7 +12,7 @@ use roam_os::maps::Region;
 use roam_os::task::{path_of, reopen};
 use roam_os::tracee::Tracee;
 use roam_os::{private_mounts, room, writers};
-use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statat, statx};
+use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
 
 use super::server::{FileServer, FileServers};
 
@@ -25,12 +25,9 @@ pub struct Mapped {
     pub place: Arc<HeldFile>,
     pub server: Arc<FileServer>,
     pub identity: Identity,
-    /// Whether the mapping was made from a descriptor for writing, and so counts as one of the file's writers.
-    /// Only a guess: Linux may tell this of an earlier mapping at the same addresses.
-    pub is_writer: bool,
     /// Whether its name is that of a shared library.
     is_library: bool,
-    /// Whether it was under /usr when it was found.
+    /// Whether it was among the software under /usr when it was found.
     is_installed: bool,
 }
 
@@ -62,24 +59,28 @@ pub struct Stamp {
 
 impl Mapped {
     pub fn behind(servers: &FileServers, thread: &Tracee, region: &Region) -> io::Result<Self> {
-        let (task, link) = (thread.task()?, format!("map_files/{:x}-{:x}", region.range.start, region.range.end));
-        let place = Arc::new(HeldFile::from(File::from(task.mapped_file(&region.range)?)));
-        let is_writer = statat(&task, link, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|link| link.st_mode & 0o200 != 0);
-        let (identity, is_library) =
-            (Identity::of(&place)?, region.name.ends_with(".so") || region.name.contains(".so."));
-        let is_installed = match region.name.as_str() {
-            "" => std::fs::read_link(path_of(&place)).is_ok_and(|name| name.starts_with("/usr")),
-            name => name.starts_with("/usr/"),
-        };
-        Ok(Self { place, server: servers.of(identity.device), identity, is_writer, is_library, is_installed })
+        let place = File::from(thread.task()?.mapped_file(&region.range)?);
+        Self::at(servers, place, Some(region.name.clone()).filter(|name| !name.is_empty()))
     }
 
     /// For a file that the keeper has open for reading, and that a process is about to map.
     pub fn of_input(servers: &FileServers, file: &File) -> io::Result<Self> {
-        let (place, name) = (reopen(file, OFlags::PATH)?, std::fs::read_link(path_of(file))?);
-        let (identity, is_installed, name) = (Identity::of(&place)?, name.starts_with("/usr"), name.to_string_lossy());
-        let (place, is_library) = (Arc::new(place.into()), name.ends_with(".so") || name.contains(".so."));
-        Ok(Self { place, server: servers.of(identity.device), identity, is_writer: false, is_library, is_installed })
+        Self::at(servers, reopen(file, OFlags::PATH)?, None)
+    }
+
+    fn at(servers: &FileServers, place: File, name: Option<String>) -> io::Result<Self> {
+        let place = Arc::new(HeldFile::from(place));
+        let look_up = || std::fs::read_link(path_of(&place)).map(|name| name.to_string_lossy().into_owned());
+        let (identity, name) = (Identity::of(&place)?, name.map_or_else(look_up, Ok)?);
+        let is_library = name.ends_with(".so") || name.contains(".so.");
+        let folders: &[_] = if is_library { &["/usr/"] } else { &["/usr/lib", "/usr/bin/", "/usr/sbin/"] };
+        let is_installed = folders.iter().any(|folder| name.starts_with(folder));
+        Ok(Self { place, server: servers.of(identity.device), identity, is_library, is_installed })
+    }
+
+    /// Whether it is of the kind that programs map by the dozen as they start.
+    pub fn is_software(&self) -> bool {
+        self.is_library || room::is_installed(&*self.place)
     }
 
     /// Whether it is on a server, and neither a library nor a running program. A process has hundreds of those, and would

@@ -6,6 +6,7 @@ mod held;
 pub mod inotify;
 pub mod mapped;
 mod overlays;
+mod pushes;
 pub mod server;
 pub mod sources;
 pub mod stores;
@@ -16,6 +17,7 @@ use std::fs::File;
 use std::hash::Hash;
 use std::io::{self, Write};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -25,7 +27,7 @@ use roam_net::blob::{Blob, BlobRegistry, Place};
 use roam_os::locked::Locked;
 use roam_os::maps::Region;
 use roam_os::tracee::Tracee;
-use roam_os::writers::will_show_mapped_writes;
+use roam_os::writers::{self, will_show_mapped_writes};
 use roam_protocol::image::FileId;
 use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
@@ -107,11 +109,13 @@ impl Files {
         if let Some(rest) = file.local_version().and_then(|version| version.rest_of_tick()) {
             tokio::time::sleep(rest).await;
         }
-        if !file.is_constant(&version) {
-            if !self.watches.look_at(&held, false) {
-                self.watches.end(file.identity);
-                bail!("it maps {}, which a writer could change unseen", file.name().display());
-            }
+        let is_constant = file.is_constant(&version);
+        let is_exposed = !is_constant && has_hidden_writer(file, len).await.with_context(|| doing("looking at"))?;
+        if is_exposed || !self.watches.look_at(&held, false) {
+            self.watches.end(file.identity);
+            bail!("it maps {}, which a writer could change unseen", file.name().display());
+        }
+        if !is_constant {
             // Mappings that can be written get more, and do not do without.
             let _ = held.place_canary(0..PAGE).await;
         }
@@ -225,6 +229,16 @@ impl Files {
         file.with_open(move |opened| Ok(yielding_if_long(len, || Blob::of(Place::file(opened, len), audience))?.id))
             .await
     }
+}
+
+/// Whether somebody has a mapping through which he could store, although neither the file's counts nor its times would show it.
+async fn has_hidden_writer(file: &Mapped, len: u64) -> io::Result<bool> {
+    let is_counted = writers::count(file.place.as_fd()).is_ok();
+    let looking = file.with_open(move |opened| match is_counted {
+        true => Ok(writers::inspect::is_layers_file_mapped_for_stores(opened.as_fd())),
+        false => Ok(!will_show_mapped_writes(&opened)),
+    });
+    Ok((!is_counted || file.server.copies_up()) && file.server.unless_stalled(len, looking).await?)
 }
 
 /// Forgetting costs a second reading, or at worst a refused move.

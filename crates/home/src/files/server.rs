@@ -41,6 +41,7 @@ struct Kind {
     is_local: bool,
     hides_mapped_writes: bool,
     copies_up: bool,
+    may_store: bool,
 }
 
 /// Holds an open file.
@@ -118,12 +119,18 @@ impl FileServer {
         self.kind.get().is_some_and(|kind| kind.copies_up)
     }
 
+    /// See `writers::may_be_stored_to_by_daemon`.
+    pub fn may_store(&self) -> bool {
+        self.kind.get().is_some_and(|kind| kind.may_store)
+    }
+
     /// Asks the file system what it is, the first time. For use inside `run`.
     pub fn learn_kind(&self, file: impl std::os::fd::AsFd) {
         if self.kind.get().is_none() {
             let is_local = writers::is_changed_only_here(&file);
             let hides_mapped_writes = is_local && writers::hides_mapped_writes(&file);
-            let _ = self.kind.set(Kind { is_local, hides_mapped_writes, copies_up: writers::copies_up(&file) });
+            let (copies_up, may_store) = (writers::copies_up(&file), writers::may_be_stored_to_by_daemon(&file));
+            let _ = self.kind.set(Kind { is_local, hides_mapped_writes, copies_up, may_store });
         }
     }
 }

@@ -124,6 +124,11 @@ impl Watches {
     /// FUSE can give a reader new bytes while the file's cached status is still the old one. So after each use, its server is asked.
     pub async fn ask_server(&self, held: &Held) {
         self.compare_pages(held).await;
+        match held.has_pushed_bytes(SERVER_PATIENCE).await {
+            Some(true) => return self.end(held.file.identity),
+            Some(false) => return,
+            None => {}
+        }
         let uses = held.uses.get();
         if held.confirmed_uses.get() < uses && held.file.is_served_data() {
             let answer = tokio::time::timeout(SERVER_PATIENCE, held.file.servers_version()).await;
@@ -289,7 +294,9 @@ impl Watches {
                 () = self.changes.inotify.filled(Client::MappedFiles) => {}
                 () = tokio::time::sleep_until(round) => {
                     let held = self.watched.borrow().values().filter_map(|it| it.upgrade()?.held()).collect::<Vec<_>>();
-                    self.look_at_all(held.into_iter().filter(|held| !held.file.server.is_local()).collect());
+                    // Opens of installed software are not watched.
+                    let may_change = |held: &Arc<Held>| !held.file.server.is_local() || held.writers() > 0;
+                    self.look_at_all(held.into_iter().filter(may_change).collect());
                     round = Instant::now() + POLL;
                 }
             }

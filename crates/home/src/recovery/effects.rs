@@ -332,7 +332,7 @@ impl Footprint {
             Request::Packet(packet) => self.judge_call(pid, tid, packet),
             Request::Clone { flags } => harmless_if(flags & THREAD == THREAD),
             Request::Access(access, _) => harmless_if(self.may_access(access)),
-            Request::MayExecute(_) => Verdict::Harmless,
+            Request::MayProtect(..) => Verdict::Harmless,
             Request::Fault(_) | Request::TakeSignals | Request::GoHome { .. } | Request::CannotShare(_) => {
                 Verdict::Harmless
             }

@@ -24,6 +24,12 @@ pub fn has_had_locks(file: BorrowedFd) -> io::Result<bool> {
     Ok(run(&LOCKS, file)? != 0)
 }
 
+/// Whether somebody is known to have it open, or mapped, for reading alone. `O_PATH` does not count.
+pub fn has_readers(file: BorrowedFd) -> bool {
+    static READERS: Program = LazyLock::new(|| load(&[INODE, ("inode", "i_readcount")], Last::Counter));
+    run(&READERS, file).is_ok_and(|count| count > 0)
+}
+
 /// Whether a write to this pipe is known to raise SIGIO.
 pub fn pipe_raises_sigio(pipe: BorrowedFd) -> bool {
     static READERS: Program = LazyLock::new(|| load(&[PRIVATE, ("pipe_inode_info", "fasync_readers")], Last::Pointer));
@@ -59,14 +65,22 @@ pub fn fuse_uses_cache(file: BorrowedFd) -> bool {
 /// For a file of an overlay that has just been opened: whether the layer's own file is on a disk or in an image, and has no writer.
 /// The overlay does not count a writer that has only a mapping left.
 pub fn is_layers_file_at_rest(file: BorrowedFd) -> bool {
-    /// Before Linux 6.13 an overlay's file pointed straight to the layer's.
-    fn below(rest: &[Field], last: Last) -> io::Result<OwnedFd> {
-        load(&[&[PRIVATE, ("ovl_file", "realfile"), INODE], rest].concat(), last)
-            .or_else(|_| load(&[&[PRIVATE, INODE], rest].concat(), last))
-    }
     static KIND: Program = LazyLock::new(|| below(&[("inode", "i_sb"), ("super_block", "s_magic")], Last::Number));
     static WRITERS: Program = LazyLock::new(|| below(&[("inode", "i_writecount")], Last::Counter));
     let is_known = |kind| matches!(FileSystem::numbered(kind), Some(FileSystem::Disk | FileSystem::Image));
     run(&KIND, file).is_ok_and(|kind| is_known(i64::from(kind as u32)))
         && run(&WRITERS, file).is_ok_and(|count| count <= 0)
+}
+
+/// For such a file: whether the layer's own is known to have a shared mapping that is writable, or can be made so.
+pub fn is_layers_file_mapped_for_stores(file: BorrowedFd) -> bool {
+    static MAPPINGS: Program =
+        LazyLock::new(|| below(&[("inode", "i_mapping"), ("address_space", "i_mmap_writable")], Last::Counter));
+    run(&MAPPINGS, file).is_ok_and(|count| count > 0)
+}
+
+/// Before Linux 6.13 an overlay's file pointed straight to the layer's.
+fn below(rest: &[Field], last: Last) -> io::Result<OwnedFd> {
+    load(&[&[PRIVATE, ("ovl_file", "realfile"), INODE], rest].concat(), last)
+        .or_else(|_| load(&[&[PRIVATE, INODE], rest].concat(), last))
 }

@@ -27,12 +27,20 @@ pub fn is_changed_only_here(file: impl AsFd) -> bool {
 
 /// Whether it is a server's file, whose mappings change only when this kernel drops its pages. The server may be asked.
 pub fn is_mapped_from_clients_cache(file: impl AsFd) -> bool {
-    let device = cached_status(file.as_fd(), "").map(|it| rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor));
-    let never_stores = |device| fuse_never_stores(std::process::id() as i32, device);
     system_of(&file).is_some_and(|system| match system {
-        FileSystem::Fuse => inspect::fuse_uses_cache(file.as_fd()) && device.is_ok_and(never_stores),
+        FileSystem::Fuse => inspect::fuse_uses_cache(file.as_fd()) && has_trusted_daemon(&file),
         system => system == FileSystem::Nfs,
     })
+}
+
+/// Whether it is on FUSE, and its daemon is not known to leave cached pages alone. That may be asked.
+pub fn may_be_stored_to_by_daemon(file: impl AsFd) -> bool {
+    system_of(&file) == Some(FileSystem::Fuse) && !has_trusted_daemon(file)
+}
+
+fn has_trusted_daemon(file: impl AsFd) -> bool {
+    let device = cached_status(file, "").map(|it| rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor));
+    device.is_ok_and(|device| fuse_never_stores(std::process::id() as i32, device))
 }
 
 /// Whether a write through a mapping may leave the file's times as they are, whatever was done before.

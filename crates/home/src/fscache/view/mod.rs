@@ -269,6 +269,11 @@ impl CacheServer {
         let Topic::Copy(lease) = query.topic else { return self.inquire(asker, query) };
         let opened = self.state.lock().entries.opened(lease, query.context.rights).context("it has not been opened")?;
         let file = Mapped::of_input(&self.files.servers, &opened)?;
+        // `/proc/PID/maps` lacks a deferred mapping for a while. That is worth it only for the many of a program's start.
+        if !file.is_software() {
+            let entry = Entry { query: query.clone(), leases: vec![lease], fact: Fact::Unwatched };
+            return Ok(self.state.lock().entries.add(entry, None).clone());
+        }
         let source = self.files.identify(&file).await?;
         let may_share = file.local_version().is_some_and(|version| file.is_constant(&version));
         // The hash has to be true at some moment at which the lease stands.

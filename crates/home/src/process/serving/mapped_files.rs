@@ -59,14 +59,25 @@ impl Process {
         self.job.files.check_overlay(source.file(), &thread.tracee, part.clone(), offset).await
     }
 
-    pub fn on_may_execute(&mut self, tid: Pid, sequence: u64, range: &Range<u64>) {
-        let forbids = |region: &Region| overlaps(&region.range, range) && !region.has_flag("me");
-        if maps::detailed(tid.0).is_ok_and(|regions| !regions.iter().any(forbids)) {
-            self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
-        } else {
-            let reason = "it called mprotect for a file that may not be executed".to_owned();
-            self.recall = Some(Recall { reason, native_call: Some(tid) });
+    pub async fn on_may_protect(&mut self, tid: Pid, sequence: u64, range: Range<u64>, protection: i32) {
+        match self.check_protection(tid, range, protection).await {
+            Ok(()) => self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new()),
+            Err(obstacle) => self.recall = Some(Recall { reason: format!("{obstacle:#}"), native_call: Some(tid) }),
         }
+    }
+
+    /// Fails unless the body may give the range that protection.
+    async fn check_protection(&self, tid: Pid, range: Range<u64>, protection: i32) -> anyhow::Result<()> {
+        let is_code = protection & libc::PROT_EXEC != 0;
+        let regions = if is_code { maps::detailed(tid.0) } else { maps::list(tid.0) }?;
+        for region in regions.into_iter().filter(|region| overlaps(&region.range, &range)) {
+            ensure!(!is_code || region.has_flag("me"), "it called mprotect for a file that may not be executed");
+            if protection & libc::PROT_WRITE != 0 {
+                let part = range.start.max(region.range.start)..range.end.min(region.range.end);
+                self.check_part(tid, &Region { protection, ..region }, &part).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.

@@ -115,7 +115,9 @@ impl Process {
                 self.recall = Some(Recall { reason, native_call: is_call.then_some(tid) })
             }
             Request::CannotShare(reason) => self.stop_sharing(reason),
-            Request::MayExecute(range) => self.on_may_execute(tid, call.sequence, &range),
+            Request::MayProtect(range, rights) => {
+                Box::pin(self.on_may_protect(tid, call.sequence, range, rights)).await
+            }
             Request::Packet(packet) if is_free && slot.has_room_for(&packet) => {
                 if self.may_close(tid, packet.nr(), packet.args()).await {
                     self.post(tid, call.sequence, packet)?

@@ -230,9 +230,12 @@ impl Body {
 
     pub async fn on_protect(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
         let (range, len, protection) = (pages(args[0], args[1]), args[1], args[2] as i32);
-        let is_new_code = |region: Region| region.inode != 0 && region.protection & libc::PROT_EXEC == 0;
-        if protection & libc::PROT_EXEC != 0 && self.regions.overlapping(range.clone()).any(is_new_code) {
-            self.ask(tid, Request::MayExecute(range), Then::Protect(args))
+        let concerns_home = |region: Region| {
+            let watched = if region.shared { libc::PROT_EXEC } else { libc::PROT_EXEC | libc::PROT_WRITE };
+            region.inode != 0 && protection & !region.protection & watched != 0
+        };
+        if protection & !libc::PROT_READ != 0 && self.regions.overlapping(range.clone()).any(concerns_home) {
+            self.ask(tid, Request::MayProtect(range, protection), Then::Protect(args))
         } else if self.allocations.is_doubtful(len) {
             self.allocate(tid).await
         } else {
@@ -252,7 +255,7 @@ impl Body {
         if !needs_home && Script::one(&self.tracee(tid)?, libc::SYS_mprotect, &args[..3]).await? == 0 {
             return Ok(Some(0));
         } else if may_ask {
-            self.refuse(tid, libc::SYS_mprotect as u64, "makes a mapped file executable")?;
+            self.refuse(tid, libc::SYS_mprotect as u64, "makes a mapped file executable or writable")?;
         }
         Ok(None)
     }

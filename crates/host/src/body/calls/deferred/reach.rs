@@ -22,7 +22,7 @@ impl Reach {
         match request {
             Request::Packet(packet) if packet.nr() == SYS_prlimit64 as u64 && packet.input_bytes() == 0 => Self::Blind,
             Request::Packet(packet) => Self::of_call(packet.nr() as i64, packet.args().map(|arg| arg as i32)),
-            Request::Access(..) | Request::TakeSignals | Request::MayExecute(_) => Self::Looks,
+            Request::Access(..) | Request::TakeSignals | Request::MayProtect(..) => Self::Looks,
             Request::Clone { flags } if flags & CLONE_PIDFD as u64 == 0 => Self::Alters,
             _ => Self::Anything,
         }
