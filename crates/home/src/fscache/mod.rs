@@ -5,6 +5,7 @@
 
 mod client;
 mod files;
+mod idle_mounts;
 mod input;
 mod kept;
 mod leases;
@@ -33,7 +34,7 @@ use roam_protocol::link::{Order, ToHost};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 pub use self::client::CacheClient;
 pub use self::files::LARGE_BYTES;
@@ -53,6 +54,9 @@ use crate::files::inotify::{Client, Inotify, PAUSE};
 const LONGEST_READ_BYTES: u64 = 64 << 20;
 /// For what raises no event.
 const ROUND: Duration = Duration::from_millis(250);
+/// Just after a removal, so that the file is closed as soon as the hosts have let go of it. Such rounds take a twentieth of the time at most.
+const QUICK_ROUND: Duration = Duration::from_millis(10);
+const RESTS_PER_ROUND: u32 = 20;
 
 pub struct CacheServer {
     inotify: Arc<Inotify>,
@@ -247,15 +251,24 @@ impl CacheServer {
     async fn listen(self: Arc<Self>, deaths: AsyncFd<OwnedFd>) {
         let mut rounds = tokio::time::interval(ROUND);
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut rested = Instant::now();
         loop {
             let has_suspects = self.state.lock().watcher.as_ref().is_some_and(Watcher::has_suspects);
             tokio::select! {
-                _ = rounds.tick() => self.make_round(),
+                _ = rounds.tick() => {
+                    let began = Instant::now();
+                    self.make_round();
+                    rested = began + (began.elapsed() * RESTS_PER_ROUND).clamp(QUICK_ROUND, ROUND);
+                }
                 () = self.inotify.filled(Client::Cache) => {}
                 Ok(mut ready) = deaths.readable() => ready.clear_ready(),
                 () = async {}, if has_suspects => {}
             }
             self.state.lock().watcher.iter_mut().for_each(Watcher::catch_up);
+            let last_removal = self.state.lock().watcher.as_ref().and_then(|watcher| watcher.last_removal);
+            if last_removal.is_some_and(|at| at.elapsed() < ROUND) {
+                rounds.reset_at(rested);
+            }
             tokio::time::sleep(PAUSE).await;
         }
     }

@@ -5,26 +5,28 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use roam_os::disk::HeldFile;
 use roam_os::procfs::Stat;
-use roam_os::room::{is_ample_beside, may_hold};
+use roam_os::room::{is_ample_beside, is_installed, may_hold};
 use roam_os::task::{Task, reopen};
+use roam_os::writers::inspect::has_readers;
 use roam_os::writers::may_have_writers;
 use roam_protocol::Pid;
 use roam_protocol::fscache::CacheLease;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
+use rustix::fs::OFlags;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
-use rustix::fs::{FileType, OFlags};
 use rustix::process::{PidfdFlags, Resource, getrlimit, pidfd_open};
 use tokio::io::unix::AsyncFd;
 
 use super::client::CacheClient;
-use super::files::{Status, status_of};
+use super::files::{Status, status_of, unmarked_until_s};
+use super::idle_mounts::IdleMounts;
 use super::leases::CacheLeases;
 use super::mounts::{Atime, Inode, Mounts};
 use crate::files::inotify::{Client, Event, Inotify};
@@ -68,6 +70,9 @@ pub struct Watcher {
     /// For each lease of contents, its watch and the time at which a read would change the file's status.
     lent: HashMap<CacheLease, (i32, u64)>,
     parents: HashMap<i32, (OwnedFd, CacheLease)>,
+    idle_mounts: IdleMounts,
+    /// When a name was last removed that may have been that of a held file.
+    pub last_removal: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -75,14 +80,28 @@ struct Watched {
     leases: HashMap<Aspect, CacheLease>,
     /// Set if its status is leased. A plain file is open for reading only if its contents are too, since that breaks an `F_SETLEASE`.
     held: Option<(Arc<HeldFile>, Status)>,
+    /// That of the held file.
+    inode: Option<Inode>,
 }
 
 impl Watcher {
     /// The descriptor is readable when a parent has died.
     pub fn new(inotify: Arc<Inotify>) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let (deaths, (leases, watched, suspects, lent, parents)) = (epoll.try_clone()?, Default::default());
-        let watcher = Self { leases, inotify, epoll, mounts: None, watched, suspects, lent, parents };
+        let (deaths, (leases, watched, suspects, lent, parents, idle_mounts)) =
+            (epoll.try_clone()?, Default::default());
+        let watcher = Self {
+            leases,
+            inotify,
+            epoll,
+            mounts: None,
+            watched,
+            suspects,
+            lent,
+            parents,
+            idle_mounts,
+            last_removal: None,
+        };
         Ok((watcher, roam_os::watch(deaths)?))
     }
 
@@ -95,6 +114,7 @@ impl Watcher {
         if self.mounts.is_none() {
             self.mounts = Some(Mounts::seen_by(process)?);
         }
+        self.idle_mounts.asker = process.tid();
         Ok(())
     }
 
@@ -155,10 +175,12 @@ impl Watcher {
             return;
         }
         for (id, was_opened) in std::mem::take(&mut self.suspects) {
-            let Some((file, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) else {
+            let Some(Watched { held: Some((file, status)), inode: Some(inode), .. }) = self.watched.get(&id) else {
                 continue;
             };
-            if was_opened && may_have_writers(file) || status_of(file).ok().as_ref() != Some(status) {
+            if was_opened && (may_have_writers(file) || self.may_be_marked_unseen(file, inode))
+                || status_of(file).ok().as_ref() != Some(status)
+            {
                 self.revoke(id, &[Aspect::Status, Aspect::Contents]);
             }
         }
@@ -176,17 +198,16 @@ impl Watcher {
         due.into_iter().for_each(|id| self.revoke(id, &[Aspect::Status, Aspect::Contents]));
     }
 
-    /// Lets go of what is in the way, although no event says so: a folder that has been removed, whose watchers are told only
-    /// once nobody holds it, and the files of a disk that has run short of room.
+    /// Lets go of what has changed or is in the way, although no event says so: a folder that has been removed, whose watchers are
+    /// told only once nobody holds it, and the files of an idle mount or of a disk that has run short of room.
     pub fn review_held(&mut self) {
-        let held = self
-            .watched
-            .iter()
-            .filter_map(|(id, watched)| watched.held.as_ref().map(|(file, status)| (*id, file, status)));
+        let idle_mounts = self.idle_mounts.take_idle();
+        let held = self.watched.iter().filter_map(|(id, watched)| Some((*id, watched.held.as_ref()?, watched.inode?)));
         let (mut unwanted, mut by_owners) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-        for (id, file, &[device, _, _, mode_and_user, group, _, _, _, blocks, ..]) in held {
-            let is_folder = FileType::from_raw_mode(mode_and_user as u32) == FileType::Directory;
-            unwanted.extend((is_folder && file.is_deleted()).then_some(id));
+        for (id, (file, status), inode) in held {
+            let [device, _, _, mode_and_user, group, _, _, _, blocks, ..] = *status;
+            unwanted
+                .extend((idle_mounts.contains(&inode.mount) || status_of(file).ok() != Some(*status)).then_some(id));
             by_owners.entry((device, mode_and_user >> 32, group)).or_default().push((blocks, id, file));
         }
         for files in by_owners.values() {
@@ -214,15 +235,22 @@ impl Watcher {
         ensure!(!inode.is_file() || !may_have_writers(file));
         let has_status = matches!(aspect, Aspect::Status | Aspect::Contents);
         let events = match () {
-            () if inode.is_file() => TIMES | WRITERS,
+            () if inode.is_file() && is_installed(file) => TIMES | WRITERS,
+            // `chattr` raises no event but that of its close.
+            () if inode.is_file() => TIMES | WRITERS | WatchFlags::CLOSE_NOWRITE,
             () if has_status => TIMES | NAMES,
             () => NAMES,
         };
         let id = self.inotify.add_local(Client::Cache, file, ITSELF | events)?;
+        let is_unsteady = has_status && self.may_be_marked_unseen(file, inode);
+        if has_status {
+            self.idle_mounts.note_use(inode.mount);
+        }
         let watched = self.watched.entry(id).or_default();
         let must_open = inode.is_file() && aspect == Aspect::Contents && !watched.leases.contains_key(&aspect);
         if has_status && (watched.held.is_none() || must_open) {
-            match hold(file, inode, must_open) {
+            watched.inode = Some(*inode);
+            match if is_unsteady { Err(anyhow!("a reader could map it")) } else { hold(file, inode, must_open) } {
                 // A change since the status was first leased must still show.
                 Ok((file, status)) => {
                     watched.held = Some((file, watched.held.take().map_or(status, |(_, first)| first)))
@@ -236,6 +264,12 @@ impl Watcher {
         Ok((id, *watched.leases.entry(aspect).or_insert_with(|| self.leases.make())))
     }
 
+    /// An `mmap` sets the time of last access as a read would, but raises no event.
+    fn may_be_marked_unseen(&self, file: impl AsFd, inode: &Inode) -> bool {
+        let is_due = || self.atime(inode).and_then(|atime| unmarked_until_s(atime, &file)).is_err();
+        inode.is_file() && is_due() && has_readers(file.as_fd())
+    }
+
     fn read_events(&mut self) {
         for Event { watch, kind, name } in self.inotify.take(Client::Cache) {
             self.on_event(watch, kind, name.as_deref().map(Aspect::name));
@@ -246,11 +280,14 @@ impl Watcher {
         if event.contains(ReadFlags::QUEUE_OVERFLOW) {
             return self.forget_all();
         }
-        if !self.watched.contains_key(&id) {
-            return;
+        let Some(watched) = self.watched.get(&id) else { return };
+        if event.intersects(ReadFlags::DELETE | ReadFlags::MOVED_TO)
+            && name.as_ref().is_some_and(|name| watched.leases.contains_key(name))
+        {
+            self.last_removal = Some(Instant::now());
         }
         let changed = match name {
-            None if event == ReadFlags::OPEN || event == ReadFlags::ACCESS => {
+            None if (ReadFlags::OPEN | ReadFlags::ACCESS | ReadFlags::CLOSE_NOWRITE).contains(event) => {
                 return *self.suspects.entry(id).or_default() |= event == ReadFlags::OPEN;
             }
             None => return self.forget(id),

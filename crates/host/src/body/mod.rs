@@ -189,6 +189,7 @@ impl Body {
     async fn turn(&mut self) -> anyhow::Result<()> {
         self.collect_counts();
         self.send_deferred_if_due();
+        self.return_positions_if_due()?;
         self.events += 1;
         if let Some((tid, packet)) = self.uncopied.pop() {
             Box::pin(self.copy_inputs(tid, packet)).await

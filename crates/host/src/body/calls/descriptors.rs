@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use roam_abi::cpu::words_of;
 use roam_abi::table::{self, Arg};
+use roam_os::clock::monotonic_ns;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{FromCache, Grant, MOST_DESCRIPTORS, opens_input};
 use roam_protocol::input::opens_scratch;
@@ -21,6 +22,9 @@ use crate::body::in_process::{Guard, Table};
 use crate::body::thread::Unfinished;
 use crate::fscache::Requested;
 use crate::transfer::Draft;
+
+/// So often home is told the positions of a process that makes no call there, for `lsof` and the like to show.
+const POSITIONS_PERIOD_NS: u64 = 250_000_000;
 
 /// One `open`, which duplicates share.
 #[derive(Default)]
@@ -59,6 +63,7 @@ pub struct Descriptors {
     known: HashMap<i32, Shared>,
     /// The last positions of files that are no longer cached, until they are sent home.
     returning: Vec<(i32, u64)>,
+    positions_due_ns: Option<u64>,
     /// Rises as each call that `Effect::ChangesTable` begins and ends.
     pub table_changes: u64,
 }
@@ -322,6 +327,28 @@ impl Body {
             self.send_deferred();
             self.session.tell_cache(self.handle.epoch, FromCache::Positions(positions));
         }
+    }
+
+    /// To be called at each turn. A log takes the positions home by itself.
+    pub fn return_positions_if_due(&mut self) -> std::io::Result<()> {
+        if self.descriptors.positions_due_ns.take_if(|due_ns| *due_ns <= monotonic_ns()).is_some()
+            && !self.has_unseen_open()
+        {
+            self.return_positions();
+        }
+        let is_kept = |opening: &Shared| {
+            let opening = opening.borrow();
+            opening.is_unshared && opening.cached.as_ref().is_some_and(|cached| cached.position.is_some())
+        };
+        if self.descriptors.positions_due_ns.is_none()
+            && !self.session.is_logged
+            && self.descriptors.known.values().any(is_kept)
+            && self.threads.values().any(|thread| thread.call().is_none())
+        {
+            let due_ns = *self.descriptors.positions_due_ns.insert(monotonic_ns() + POSITIONS_PERIOD_NS);
+            self.session.alarms.set(due_ns, &self.handle.wakeup)?;
+        }
+        Ok(())
     }
 
     /// For whichever copy of the process runs next.

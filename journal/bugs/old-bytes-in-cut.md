@@ -1,0 +1,19 @@
+# A guest that nobody tells of a change reads old bytes
+
+**Found by** a model reading the code.
+
+**Cause.** A revocation takes a trip, and cannot cross a cut.
+
+**Why no cache can be exact.** Take two runs that differ only in a `rename` or a `chmod` at home, made after the last message has left. A host that answers without asking gives the same answer in both, and one is wrong by the clock.
+So either the change waits for the host, or each call goes home. Linux lets nobody delay those two calls. A kernel lease would delay a writer's `open`, but gives [wrong answers of its own](../cause-lease-for-writers.md).
+
+**Both ways, measured** in a lab of two nodes with no added delay. The exact way is a job that has turned its cache off by calling `pidfd_getfd`.
+
+| | cached | exact |
+|---|---|---|
+| a `pread` of 100 bytes | 21 µs | 430 to 540 µs |
+| a further start of Python with `scipy.stats` on a host | 0.38 s | 2.3 s |
+
+Without the cache such a start [costs home more](../leased-view.md#figures) than to make it there, so jobs of Python scripts would not spread. That breaks a promise for each of them. The old answer needs a program that compares clocks with a writer, and is the lesser bug.
+
+**Open.** `tests/cases/old-bytes-in-cut` shows it.
