@@ -52,7 +52,7 @@ That is too few to show the target of 19 in 20, and leaves out the start. With a
 ## What is left
 - The time from an effect until the next image is stored, and programs whose effects never pause. `tests/cases/replay-lock-order` prints the outcome of its race and is killed at once. Only an image before the write would cure it.
 - A signal from outside is an effect. Home could queue it again.
-- A racing process that cannot be rewound still gets all its tries of a replay, which can take many minutes before it ends.
+- A racing process that cannot be rewound still gets all its tries of a replay, though [each is cut short](bugs/racing-replay-gives-up.md) once it has lost the log.
 - JAX and PyTorch were not tried. A loader's workers write to pipes and shared memory all the time.
 
 ## Tests

@@ -2,6 +2,7 @@
 // It is also in the unused argument of an fcntl, and in the padding of a lock. With an argument, the buffer is clear.
 #include <fcntl.h>
 #include <immintrin.h>
+#include <netinet/in.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/resource.h>
@@ -25,6 +26,11 @@ int main(int count, char **words) {
     for (int at = 0; at < sizeof lock; at += 8) memcpy((char *)&lock + at, &used.ru_maxrss, 8);
     lock.l_type = F_RDLCK, lock.l_whence = SEEK_SET, lock.l_start = lock.l_len = 0;
     if (fcntl(open("go", O_RDONLY), F_SETLK, &lock)) return 2;
+#ifdef BINDS
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    memcpy(address.sin_zero, &used.ru_maxrss, 8);
+    bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&address, sizeof address);
+#endif
     puts("ready");
     await("end");
     return used.ru_maxrss != leftover;

@@ -102,6 +102,8 @@ pub struct ReplayPlan {
     pub cpu_ns: u64,
     /// Home can do without it, so it is given up at the first sign of going another way.
     pub is_optional: bool,
+    /// Its threads race, so it is likely to lose the log early, and must not use up the time of the whole for that.
+    pub is_racing: bool,
     pub manner: Manner,
     /// If `None`, they come with the log.
     pub pages: Option<SealedPages>,

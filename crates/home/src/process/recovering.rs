@@ -422,6 +422,7 @@ impl Process {
         self.record.add_used_away(old.used(None));
         new.start(report.usage, report.resident_bytes);
         new.host.direct.set_log(new.epoch, start.log.clone());
+        let is_racing = start.log.effects().is_racing();
         let may_rewind = start.log.effects().origin().is_some();
         new.order(Order::Build(Box::new(Plan {
             image: Image { usage: report.usage, ..Image::clone(&start.image) },
@@ -435,6 +436,7 @@ impl Process {
             replay: Some(ReplayPlan {
                 cpu_ns: attempt.logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
                 is_optional: may_rewind && attempt.rewinding == Rewinding::NotNeeded,
+                is_racing,
                 manner: attempt.manner,
                 pages,
             }),

@@ -161,7 +161,7 @@ impl Effects {
 
     /// Set if it could neither be rewound nor, most likely, be replayed: the time of its latest effect.
     pub fn at_risk_since(&self) -> Option<Instant> {
-        self.stored.latest_effect.filter(|_| self.turns >= RACING_TURNS).and_then(|at| self.opened_at.max(Some(at)))
+        self.stored.latest_effect.filter(|_| self.is_racing()).and_then(|at| self.opened_at.max(Some(at)))
     }
 
     /// For `roam why`.
@@ -170,7 +170,7 @@ impl Effects {
             None => "its threads race, but it can be rewound to its image if its host is lost",
             Some(_) => "its threads race, so until its next image the loss of its host may be final",
         };
-        (self.turns >= RACING_TURNS).then(|| words.to_owned())
+        self.is_racing().then(|| words.to_owned())
     }
 
     /// Whether it may have passed descriptors on.
@@ -178,10 +178,14 @@ impl Effects {
         self.has_made_socket
     }
 
+    pub fn is_racing(&self) -> bool {
+        self.turns >= RACING_TURNS
+    }
+
     pub fn count_turns(&mut self, turns: u32) {
         let before = self.turns;
         self.turns = before.saturating_add(turns);
-        if before < RACING_TURNS && self.turns >= RACING_TURNS {
+        if before < RACING_TURNS && self.is_racing() {
             self.wakeup.notify_one();
         }
     }
@@ -277,7 +281,7 @@ impl Effects {
     }
 
     fn judge(&mut self, what: &str, mut is_effect: impl FnMut(&mut Footprint) -> bool) {
-        let is_racing = self.turns >= RACING_TURNS;
+        let is_racing = self.is_racing();
         for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
             if (is_racing || footprint.latest_effect.is_none()) && is_effect(footprint) {
                 tracing::trace!(pid = %self.pid, "an effect: {what}");

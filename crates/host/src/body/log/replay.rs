@@ -42,6 +42,7 @@ const CHECK_PERIOD_NS: u64 = 50 * MS;
 const STALLED_CHECKS: u32 = 40;
 /// An optional replay may use twice the CPU time of the entries that it has come to, and this much more.
 const OPTIONAL_SLACK_NS: u64 = 1000 * MS;
+const RACING_SLACK_NS: u64 = 10_000 * MS;
 const STALLED: &str = "its replay stalled, with its threads in another order than before";
 const TOO_LONG: &str = "its replay took more than twice as long as the first time";
 
@@ -79,6 +80,8 @@ pub struct Replay {
     cpu_limit_ns: u64,
     /// Set if it is optional.
     patience: Option<Patience>,
+    /// Set if its threads race.
+    leash: Option<Leash>,
     /// When the next check is due, and the body's CPU time at the last.
     check: (u64, u64),
     idle_checks: u32,
@@ -90,6 +93,15 @@ struct Patience {
     cpu_limit_ns: u64,
     /// In all, not in a row.
     idle_checks: u32,
+}
+
+/// Limits the time from one request that matches the log to the next. A slower host may have all the work so far to catch up on.
+#[derive(Default)]
+struct Leash {
+    /// In the entries that have been taken.
+    computed_ns: u64,
+    /// CPU time, and time in which no thread could go on, since the last such request.
+    spent_ns: u64,
 }
 
 #[derive(PartialEq)]
@@ -115,8 +127,7 @@ struct Unsent {
 impl Replay {
     pub fn new(room: Memory, leader: Tracee, plan: &ReplayPlan, used_ns: u64) -> Self {
         let patience = Patience { cpu_limit_ns: used_ns.saturating_add(OPTIONAL_SLACK_NS), idle_checks: 0 };
-        let (entries, first_since_ns, waiting, calls, later, is_stopped, check, idle_checks, alarm_ns) =
-            Default::default();
+        let (entries, first_since_ns, waiting, calls, later, is_stopped, idle_checks, alarm_ns) = Default::default();
         let supply = Supply::More;
         Self {
             entries,
@@ -139,7 +150,8 @@ impl Replay {
             pacer: Pacer::new(leader, plan.manner),
             cpu_limit_ns: used_ns.saturating_add(plan.cpu_ns),
             patience: plan.is_optional.then_some(patience),
-            check,
+            leash: plan.is_racing.then(Leash::default),
+            check: (0, used_ns),
             idle_checks,
             alarm_ns,
         }
@@ -152,7 +164,7 @@ impl Replay {
 
     /// None counts for one that has used all its CPU time, since that is not for being too fast.
     pub fn progress(&self) -> Progress {
-        if self.check.1 <= self.cpu_limit_ns { self.position() } else { Progress::NONE }
+        if self.check.1 <= self.cpu_limit_ns && !self.has_lost_the_log() { self.position() } else { Progress::NONE }
     }
 
     fn position(&self) -> Progress {
@@ -257,6 +269,7 @@ impl Replay {
     fn pop_pause(&mut self) -> bool {
         let allowed_ns = self.allowed_for_first_ns();
         self.patience.iter_mut().for_each(|it| it.cpu_limit_ns = it.cpu_limit_ns.saturating_add(allowed_ns));
+        self.leash.iter_mut().for_each(|it| it.computed_ns = it.computed_ns.saturating_add(allowed_ns / 2));
         self.entries.pop_front().is_some()
     }
 
@@ -274,6 +287,18 @@ impl Replay {
         self.calls.get_mut(&tid).filter(|call| later < 4 && is_write(&call.request))?.numbers.take()?;
         (self.entries, self.supply) = (VecDeque::new(), Supply::Exhausted);
         Some((tid, later))
+    }
+
+    fn note_match(&mut self) {
+        self.leash.iter_mut().for_each(|leash| leash.spent_ns = 0);
+    }
+
+    fn has_lost_the_log(&self) -> bool {
+        let limit_ns = |leash: &Leash| {
+            let computed_ns = leash.computed_ns.saturating_add(self.allowed_for_first_ns() / 2);
+            computed_ns.saturating_mul(3).saturating_add(RACING_SLACK_NS)
+        };
+        !self.entries.is_empty() && self.leash.as_ref().is_some_and(|leash| leash.spent_ns > limit_ns(leash))
     }
 
     fn note_progress(&mut self) {
@@ -463,6 +488,7 @@ impl Body {
             bail!("{DIFFERS}, in a call of {}", table::name(packet.nr()));
         }
         unsent.numbers = Some(numbers);
+        replay.note_match();
         Ok(replay.pop().is_some())
     }
 
@@ -473,6 +499,7 @@ impl Body {
             return Ok(None);
         }
         let (Notice { nr, mut args, .. }, shape) = (*notice, table::shape(notice.nr, &notice.args).unwrap_or_default());
+        replay.note_match();
         match replay.take_input(tid, key_of(notice))? {
             Value::Filled { result, bytes } if bytes.is_empty() => Ok(Some(result)),
             Value::Filled { result, bytes } => {
@@ -534,6 +561,9 @@ impl Body {
         ensure!(cpu_ns <= replay.cpu_limit_ns, TOO_LONG);
         let is_idle = cpu_ns == before_ns && !is_runnable && !is_held_back;
         replay.idle_checks = if is_idle { replay.idle_checks + 1 } else { 0 };
+        let spent_ns = if is_idle { CHECK_PERIOD_NS } else { cpu_ns.saturating_sub(before_ns) };
+        replay.leash.iter_mut().filter(|_| !replay.entries.is_empty()).for_each(|leash| leash.spent_ns += spent_ns);
+        ensure!(!replay.has_lost_the_log(), STALLED);
         let allowed_ns = replay.allowed_for_first_ns();
         if let Some(patience) = replay.patience.as_mut().filter(|_| !replay.entries.is_empty()) {
             patience.idle_checks += u32::from(replay.idle_checks > 1);
