@@ -6,4 +6,6 @@
 
 **Cause,** by reading. The stub's `access` loads the word before it exchanges it. tmpfs makes the page writable at that first fault, and sets the times only in a fault for a store.
 
-**Open.** `tests/programs/regressions/shared-store-keeps-time.c` shows it.
+**Fix.** A store begins with a locked `or` of zero, which changes nothing but faults as a store.
+
+**Test.** `tests/programs/regressions/shared-store-keeps-time.c`.

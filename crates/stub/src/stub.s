@@ -171,6 +171,15 @@ site access
     xor r11d, r11d
     cmp eax, {exchange_call}
     cmove r11, rsi
+    je .Lplain
+    cmp eax, {change_call}
+    jne .Lload
+.Lplain:
+    test rsi, rsi
+    jz .Lload
+    # tmpfs sets a file's times only if a page's first fault is for a store.
+    lock or qword ptr [rdi], 0
+.Lload:
     mov rax, [rdi]
     test rsi, rsi
     jz .Lfinished

@@ -1,6 +1,4 @@
-// Expected to fail.
-// Known issue (answer, plain use): A guest's store through a shared mapping of a file on tmpfs leaves the file's times as they were.
-// tmpfs sets them only if a page's first fault is for a store, and the deputy loads each word before it changes it.
+// A guest's store through a shared mapping sets the file's times. tmpfs does that only if a page's first fault is for a store.
 // $ roam run --on n1
 #include "../check.h"
 
