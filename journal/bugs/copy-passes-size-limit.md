@@ -6,4 +6,6 @@ At `ulimit -f` the same call natively returns its count, and under roam the proc
 **Cause, from reading.** `trace/transfer.rs` takes every short `copy_file_range` that meets a stop of roam's for one that the stop has cut,
 and makes a second call for the rest. That one begins at the limit. `may_go_on_in_served_file` has the check that this call lacks.
 
-**Open.** `tests/cases/copy-passes-size-limit` shows it. Its runs without `--shuffle` pass.
+**Fix.** That check is now made for `copy_file_range` and `sendfile` too. The longer counts on XFS and Btrfs were not tried again.
+
+**Test.** `tests/cases/copy-passes-size-limit`.

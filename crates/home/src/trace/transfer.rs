@@ -417,7 +417,11 @@ impl<'a> Transfer<'a> {
         let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
         match self.nr {
             _ if self.copies_within_file() => false,
-            SYS_getrandom | SYS_getdents64 | SYS_copy_file_range => true,
+            SYS_getrandom | SYS_getdents64 => true,
+            SYS_copy_file_range => {
+                let offset = self.thread.read_words(self.args[3]).ok().map(|[offset]| offset);
+                self.as_write_to(self.args[2]).is_below_size_limit(offset)
+            }
             // Out of a pipe, it goes on until that is empty. Into one, it takes only what is at hand.
             SYS_splice => match self.as_write_to(self.args[2]) {
                 target if target.socket().is_some() => target.waits_for_all(done),
@@ -445,7 +449,9 @@ impl<'a> Transfer<'a> {
             SYS_sendmmsg => sound_socket().is_some(),
             _ => match self.file().map(kind_of) {
                 Ok(kind) if kind.is_socket() => sound_socket().is_some(),
-                Ok(kind) if self.nr == SYS_sendfile => kind.is_file() || kind.is_char_device() && blocks(),
+                Ok(kind) if self.nr == SYS_sendfile => {
+                    kind.is_file() && self.is_below_size_limit(None) || kind.is_char_device() && blocks()
+                }
                 Ok(kind) if kind.is_file() => self.may_go_on_in_served_file(done),
                 Ok(kind) => (kind.is_fifo() || kind.is_char_device()) && blocks(),
                 Err(_) => false,
@@ -453,13 +459,18 @@ impl<'a> Transfer<'a> {
         }
     }
 
-    /// A write that has reached the limit on a file's size would raise SIGXFSZ if it went on.
     fn may_go_on_in_served_file(self, done: u64) -> bool {
+        fuse::info_of(self.thread.tid(), self.args[0] as i32, true).is_some()
+            && self.is_below_size_limit(self.offset().map(|offset| offset.saturating_add(done)))
+    }
+
+    /// For a write that has come to `offset`, or else to its file's position. At the limit it would raise SIGXFSZ if it went on.
+    fn is_below_size_limit(self, offset: Option<u64>) -> bool {
         let tid = self.thread.tid();
-        fuse::info_of(tid, self.args[0] as i32, true).is_some_and(|info| {
-            let end = self.offset().map_or(info.number("pos", 10), |offset| offset.saturating_add(done));
-            procfs::limits(tid, [libc::RLIMIT_FSIZE]).is_ok_and(|[limit]| end < limit.soft)
-        })
+        let position = || {
+            procfs::Fields::of(tid, &format!("fdinfo/{}", self.args[0] as i32)).map_or(0, |info| info.number("pos", 10))
+        };
+        procfs::limits(tid, [libc::RLIMIT_FSIZE]).is_ok_and(|[limit]| offset.unwrap_or_else(position) < limit.soft)
     }
 
     /// Such a copy may itself move the end of its source, so no second call could tell where the first would have stopped.
