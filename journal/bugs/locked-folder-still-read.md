@@ -6,4 +6,8 @@ The call also reported busy files. Natively, and in a job that stays at home, th
 **Cause, from reading.** The keeper holds each cached file (`fscache/watcher.rs`), and Linux leaves its key to a file that is held.
 No event tells of the removal, and the call is not among those that end a job's caching, as an unmount is.
 
-**Open.** `tests/cases/locked-folder-still-read` shows it.
+**Fix.** The cache holds no encrypted file, just as on a disk that is short of room.
+
+**Cost.** In an encrypted folder, opens and `stat`s go home. That was not measured.
+
+**Test.** `tests/cases/locked-folder-still-read`.

@@ -11,9 +11,9 @@ So either the change waits for the host, or each call goes home. Linux lets nobo
 
 | | cached | exact |
 |---|---|---|
-| a `pread` of 100 bytes | 21 µs | 430 to 540 µs |
-| a further start of Python with `scipy.stats` on a host | 0.38 s | 2.3 s |
+| a `pread` of 100 bytes | 19 µs | 138 µs |
+| a further start of Python with numpy on a host | 0.30 s | 0.98 s |
 
-Without the cache such a start [costs home more](../leased-view.md#figures) than to make it there, so jobs of Python scripts would not spread. That breaks a promise for each of them. The old answer needs a program that compares clocks with a writer, and is the lesser bug.
+On a busier machine the read took 21 µs against 430 to 540. Without the cache a start with scipy [costs home more](../leased-view.md#figures) than to make it there, so jobs of Python scripts would not spread. That breaks a promise for each of them. The old answer needs a program that compares clocks with a writer, and is the lesser bug.
 
 **Open.** `tests/cases/old-bytes-in-cut` shows it.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/old-position-shown`.
 
-**Open.** The position can be 250 ms old, and an outsider's `pidfd_getfd` does not share it (`position-not-shared`). Nothing lets the keeper delay either look, so only [a trip for each read](old-bytes-in-cut.md) is exact, at twenty times the cost.
+**Open.** The position can be 250 ms old, and an outsider's `pidfd_getfd` does not share it (`position-not-shared`). Nothing lets the keeper delay either look, so only [a trip for each read](old-bytes-in-cut.md) is exact, at seven to twenty times the cost.

@@ -3,9 +3,9 @@
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use roam_abi::table::exact::FileSystem;
-use rustix::fs::{fstat, fstatfs};
+use rustix::fs::{StatxAttributes, fstat, fstatfs};
 
-use crate::task::path_of;
+use crate::task::{cached_status, path_of};
 
 /// More than is written or created in the trip to a host that it takes a keeper to let go of a deleted file.
 const SPARE_BYTES: u64 = 1 << 30;
@@ -21,8 +21,10 @@ struct Room {
 }
 
 /// Whether no write would miss the file's room. Programs do not delete installed software to make any. Only for a local file system.
+/// Nor may an encrypted file be held, since it would stay readable when its folder is locked.
 pub fn may_hold(file: impl AsFd) -> bool {
-    is_ample_beside(&file) || is_installed(&file)
+    let is_encrypted = cached_status(&file, "").is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::ENCRYPTED));
+    !is_encrypted && is_ample_beside(&file) || is_installed(&file)
 }
 
 /// Whether it is root's, and under `/usr` or `/etc`.

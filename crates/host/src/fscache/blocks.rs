@@ -11,6 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use roam_os::shared::SharedWords;
 use roam_protocol::fscache::{BLOCK_BYTES, CacheLease, MOST_BLOCKS};
@@ -20,12 +21,16 @@ use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 /// However little or much the node can spare. The least has room for a read and for what is fetched ahead of it.
 const CAPACITY_BYTES: (u64, u64) = (4 << 20, 128 << 20);
+/// A revoked file's blocks stay for so long, since a stub may be copying them. If it then had to give up, the read could be made
+/// again with a smaller count, and leave bytes past that.
+const GRACE: Duration = Duration::from_secs(1);
 
 pub struct Blocks {
     contents: File,
     /// What the stubs see of the cache.
     published: Rc<SharedWords>,
     files: HashMap<CacheLease, Stretch>,
+    revoked: HashMap<CacheLease, (Stretch, Instant)>,
     /// The first block of the contents that no file has had.
     unused: u64,
     ages: VecDeque<(CacheLease, u64)>,
@@ -48,9 +53,9 @@ enum Block {
 impl Blocks {
     pub(super) fn new(published: Rc<SharedWords>) -> io::Result<Self> {
         let contents = memfd_create("roam-cache", MemfdFlags::CLOEXEC)?.into();
-        let (files, ages) = Default::default();
+        let (files, revoked, ages) = Default::default();
         // A tag of 0 stands for no block.
-        Ok(Self { contents, published, files, unused: 1, ages, capacity_bytes: CAPACITY_BYTES.0 })
+        Ok(Self { contents, published, files, revoked, unused: 1, ages, capacity_bytes: CAPACITY_BYTES.0 })
     }
 
     pub(super) fn contents(&self) -> &File {
@@ -69,6 +74,9 @@ impl Blocks {
     pub(super) fn set_capacity(&mut self, bytes: u64) {
         self.capacity_bytes = bytes.clamp(CAPACITY_BYTES.0, CAPACITY_BYTES.1);
         self.make_room(0);
+        for (_, (stretch, _)) in self.revoked.extract_if(|_, (_, at)| at.elapsed() >= GRACE).collect::<Vec<_>>() {
+            stretch.blocks.keys().for_each(|number| self.evict(stretch.first + number));
+        }
     }
 
     /// The memory that it takes.
@@ -154,8 +162,8 @@ impl Blocks {
     }
 
     pub(super) fn discard(&mut self, file: CacheLease) {
-        if let Some(stretch) = self.files.remove(&file) {
-            stretch.blocks.keys().for_each(|number| self.evict(stretch.first + number));
+        if let Some(stretch) = self.files.remove(&file).filter(|stretch| !stretch.blocks.is_empty()) {
+            self.revoked.insert(file, (stretch, Instant::now()));
         }
     }
 
@@ -163,7 +171,7 @@ impl Blocks {
         while self.ages.len() as u64 + count > self.capacity_bytes / BLOCK_BYTES
             && let Some((file, number)) = self.ages.pop_front()
         {
-            if let Some(stretch) = self.files.get_mut(&file)
+            if let Some(stretch) = self.files.get_mut(&file).or_else(|| Some(&mut self.revoked.get_mut(&file)?.0))
                 && stretch.blocks.remove(&number).is_some()
             {
                 let place = stretch.first + number;
@@ -193,10 +201,25 @@ impl Blocks {
 mod tests {
     use super::*;
 
+    fn empty() -> Blocks {
+        let (published, _) = SharedWords::published(roam_stub::answer::cache::LEN as usize).unwrap();
+        Blocks::new(Rc::new(published)).unwrap()
+    }
+
+    #[test]
+    fn a_revoked_file_stays_readable_until_its_room_is_needed() {
+        let (mut blocks, [revoked, next]) = (empty(), [1, 2].map(CacheLease));
+        blocks.open(revoked, 1, &[7]);
+        blocks.discard(revoked);
+        assert!(!blocks.has(revoked, &(0..1)) && blocks.used_bytes() > 0);
+        blocks.open(next, CAPACITY_BYTES.0, &[]);
+        blocks.expect(next, Blocks::holding(&(0..CAPACITY_BYTES.0)));
+        assert_eq!(blocks.used_bytes(), 0);
+    }
+
     #[test]
     fn the_oldest_blocks_make_room() {
-        let (published, _) = SharedWords::published(roam_stub::answer::cache::LEN as usize).unwrap();
-        let (mut blocks, file) = (Blocks::new(Rc::new(published)).unwrap(), CacheLease(1));
+        let (mut blocks, file) = (empty(), CacheLease(1));
         blocks.set_capacity(u64::MAX);
         let most = CAPACITY_BYTES.1 / BLOCK_BYTES;
         blocks.open(file, 2 * CAPACITY_BYTES.1, &[7; 2 * BLOCK_BYTES as usize]);

@@ -57,7 +57,9 @@ impl Inquiry<'_> {
 
     fn find_path(&mut self, path: &[u8], follows_link: bool, want: Want) -> anyhow::Result<Finding> {
         let unwatched = |leases| Ok(Finding { leases, fact: Fact::Unwatched, file: None });
-        if want == Want::Open && !self.opens_alike {
+        // A file system or a subvolume can become read-only without an event.
+        let is_about_writing = matches!(want, Want::Access(mode) if mode as i32 & libc::W_OK != 0);
+        if is_about_writing || want == Want::Open && !self.opens_alike {
             return unwatched(Vec::new());
         }
         let walk = self.origins.walk(self.watcher, path, follows_link)?;
