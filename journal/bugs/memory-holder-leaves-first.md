@@ -6,4 +6,8 @@
 
 **Cause.** `check_unreached` searches only one share of the descriptors, and the full search in `try_to_add_filters` is only for processes at home.
 
-**Open.** `tests/cases/memory-holder-leaves-first` shows it.
+**Fix.** A departure looks at all the process's descriptors anyway. It now ties to its home each process whose memory they reach, and is refused until those are there.
+
+**Cost.** One more `readlink` at a departure for each descriptor that is looked at.
+
+**Test.** `tests/cases/memory-holder-leaves-first`.

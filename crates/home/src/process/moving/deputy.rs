@@ -141,7 +141,7 @@ impl Process {
             deputy.arguments.end = stack.range.end;
         }
         self.program.portals.survey(self.pid, seen.portals, &regions)?;
-        self.check_unreached()?;
+        self.check_unreached(&seen.descriptors).await?;
         let mut mappings = stand_in;
         for parts in regions
             .chunk_by(|one, next| !one.shared && !next.shared && one.inode == next.inode && one.name == next.name)

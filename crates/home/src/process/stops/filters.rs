@@ -124,9 +124,15 @@ impl Process {
 
     /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits under a subreaper.
     pub fn is_followed_for_filters(&self) -> bool {
-        let AddedFilters { has_own, shows_opens, has_signalfd, keeps_view, .. } = self.filters;
-        has_own && self.job.has_spread.get() && (!shows_opens || has_signalfd || keeps_view)
+        let AddedFilters { has_own, has_signalfd, keeps_view, .. } = self.filters;
+        has_own && self.job.has_spread.get() && (has_signalfd || keeps_view)
+            || self.is_followed_for_opens()
             || self.is_followed_for_waits()
+    }
+
+    /// The descriptors of such a process have not been searched either.
+    pub fn is_followed_for_opens(&self) -> bool {
+        self.filters.is_barred && self.hides_opens()
     }
 
     pub fn is_followed_for_waits(&self) -> bool {
@@ -153,11 +159,9 @@ impl Process {
         thread.group == self.pid && !thread.is_parked() && !thread.is_held() && !thread.has_native_call
     }
 
-    /// A process has left home. If it is the job's first, the others need a filter.
+    /// A process has left home, and a deputy is not followed.
     pub fn note_departure(&self) {
-        // A deputy is not followed.
         self.record.facts.borrow_mut().shows_waits = self.filters.shows_waits;
-        self.watch_views();
     }
 
     pub fn stop_for_filters(&self) {

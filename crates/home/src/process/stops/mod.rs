@@ -127,6 +127,10 @@ impl Process {
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
                 self.answer_ring_reads(tid).await?;
+                if self.is_followed_for_opens() {
+                    let call = self.thread(tid)?.tracee.registers()?;
+                    Box::pin(self.before_using_descriptor(tid, call.orig_rax, &call.args())).await;
+                }
                 if self.thread(tid)?.has_disabled_for_empty() && Box::pin(self.call_with_empty_stack(tid)).await? {
                     return Ok(());
                 } else if self.is_followed_for_masks(tid) {

@@ -36,8 +36,21 @@ fn uses_descriptor(nr: u64) -> bool {
 /// The processes that `holder` reaches by its first descriptors. It may have opened those before a filter showed its opens.
 pub fn reached_by_descriptors(holder: Pid, looks: usize) -> Vec<Pid> {
     let numbers = Task::of(holder.0).and_then(|task| task.descriptors()).into_iter().flatten();
-    let files = numbers.take(looks).filter_map(|number| ProcFile::behind(holder, number));
-    files.filter(|file| file.view.is_none()).map(|file| file.pid).collect()
+    numbers.take(looks).filter_map(|number| reached_by(holder, number)).collect()
+}
+
+fn reached_by(holder: Pid, descriptor: i32) -> Option<Pid> {
+    ProcFile::behind(holder, descriptor).filter(|file| file.view.is_none()).map(|file| file.pid)
+}
+
+/// Ties a process to its home until its next exec. If it is not there, this orders its return.
+fn summon(record: &Record, reason: &str) -> Option<Answer> {
+    record.facts.borrow_mut().needed_at_home = Some(reason.to_owned());
+    (!is_here(record)).then(|| {
+        let (asker, answer) = oneshot::channel();
+        record.post(Mail::Move(MoveOrder { to: Ok(None), reason: reason.to_owned(), asker: Some(asker) }));
+        answer
+    })
 }
 
 impl Process {
@@ -49,13 +62,17 @@ impl Process {
             libc::SYS_process_madvise | libc::SYS_pidfd_getfd => {
                 Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32)).map_or(0, |info| info.number("Pid", 10) as i32)
             }
-            _ if self.filters.has_unsearched && uses_descriptor(nr) => match ProcFile::behind(tid, args[0] as i32) {
-                Some(ProcFile { view: None, pid, .. }) => pid.0,
-                _ => return,
-            },
+            _ if self.filters.has_unsearched => return self.before_using_descriptor(tid, nr, args).await,
             _ => return,
         };
         if let Some(pid) = views::process_of(Pid(target)) {
+            self.force_home(pid, REACHED).await;
+        }
+    }
+
+    /// For a thread that is entering a call, in a process whose descriptors have not all been searched.
+    pub async fn before_using_descriptor(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
+        if let Some(pid) = uses_descriptor(nr).then(|| reached_by(tid, args[0] as i32)).flatten() {
             self.force_home(pid, REACHED).await;
         }
     }
@@ -85,12 +102,7 @@ impl Process {
     /// ended, however long an outage or a replay makes that take.
     pub async fn force_home(&mut self, pid: Pid, reason: &str) {
         let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
-        record.facts.borrow_mut().needed_at_home = Some(reason.to_owned());
-        if is_here(&record) {
-            return;
-        }
-        let (asker, answer) = oneshot::channel();
-        record.post(Mail::Move(MoveOrder { to: Ok(None), reason: reason.to_owned(), asker: Some(asker) }));
+        let Some(answer) = summon(&record, reason) else { return };
         let own_reason = self.record.facts.borrow().needed_at_home.clone();
         match own_reason.filter(|_| self.role.is_deputy()) {
             // Two processes must not wait for each other. The one that was asked first comes home, and waits there.
@@ -132,8 +144,9 @@ impl Process {
         }
     }
 
-    /// For a process that is about to leave. Before the job has spread, no filter has shown who has opened whose memory.
-    pub fn check_unreached(&self) -> anyhow::Result<()> {
+    /// For a process that is about to leave with these descriptors. Before the job has spread, no filter has shown who has
+    /// opened whose memory.
+    pub async fn check_unreached(&self, descriptors: &[i32]) -> anyhow::Result<()> {
         let holders = if self.job.has_spread.get() { Vec::new() } else { self.job.processes.all() };
         for holder in holders {
             let reached =
@@ -143,6 +156,12 @@ impl Process {
             }
         }
         anyhow::ensure!(self.record.facts.borrow().needed_at_home.is_none(), REACHED);
+        // No filter shows a deputy's use of them.
+        let reached = descriptors.iter().filter_map(|it| reached_by(self.pid, *it)).filter(|pid| *pid != self.pid);
+        let away = reached.filter_map(|pid| summon(&*self.job.record(pid)?, REACHED)).count();
+        anyhow::ensure!(away == 0, "it has the memory of a process open that has yet to come home");
+        // A write that comes after its page has been copied must be seen too.
+        self.await_watching().await;
         Ok(())
     }
 }

@@ -355,6 +355,11 @@ impl Process {
     /// For a thread that is about to sleep because it is held. The first in a job lets the others be stopped for their filter.
     pub async fn show_as_held(&self, tid: Pid) {
         self.record.facts.borrow_mut().held.push(tid);
+        self.await_watching().await;
+    }
+
+    /// Calls `watch_views`, and lets the other processes' tasks act on that.
+    pub async fn await_watching(&self) {
         if self.watch_views() {
             self.job.tracers.on_each(|| ()).await;
         }
