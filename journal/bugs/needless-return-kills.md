@@ -18,5 +18,8 @@ Each of these fixes ends in a return home, which copies all the memory whether i
 ## Fix of the first three
 A log is ended by a return only if home has room, and otherwise by a later image. An `mmap` that fails with EBADF or EACCES has unmapped nothing, and needs no return. Other failures of `MAP_FIXED`, and ENOMEM, still do.
 
-## State
-Open. `tests/cases/needless-return-kills` shows it, and is expected to fail.
+## Fix of the exec
+The runner puts the exec off until the children that other threads are starting have exec'd or ended, and lets no further one begin. A child that takes more than 2 s may be waiting for that very exec, so the process then comes home as before (`needed-home-too-small`).
+
+## Test
+`tests/cases/needless-return-kills`.

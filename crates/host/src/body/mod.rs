@@ -105,6 +105,8 @@ struct Body {
     is_suspended: bool,
     /// They are parked because this one has asked for an exec, which none of them may outlive.
     execing: Option<Pid>,
+    /// An exec has been called and not sent yet. It waits until this time on the host's monotonic clock at most.
+    exec_due_ns: Option<u64>,
 }
 
 enum Phase {
@@ -158,6 +160,7 @@ impl Body {
             reaping: JoinSet::new(),
             is_suspended: false,
             execing: None,
+            exec_due_ns: None,
         })
     }
 

@@ -4,6 +4,7 @@ use roam_abi::cpu::bytes_of;
 use roam_faults::point;
 use roam_image::script::Script;
 use roam_image::signal_stack::{self, DISABLED, EMPTY};
+use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::Request;
@@ -16,7 +17,29 @@ fn is_birth(call: &Outstanding) -> bool {
     matches!(call.then, Then::Clone(_))
 }
 
+/// How long an exec waits for the children that other threads are starting. One that takes longer may be waiting for that exec.
+const SPAWN_PATIENCE_NS: u64 = 2_000_000_000;
+
 impl Body {
+    fn is_beside_birth(&self, tid: Pid) -> bool {
+        let is_starting = |thread: &Thread| thread.group != self.pid || thread.call().is_some_and(is_birth);
+        self.is_own_thread(tid) && self.threads.values().any(is_starting)
+    }
+
+    /// Whether this thread's exec has to wait for a child that is being started. That spares the process a return home.
+    pub(super) fn exec_awaits_births(&mut self, tid: Pid) -> bool {
+        let now_ns = monotonic_ns();
+        self.is_own_thread(tid)
+            && self.threads.len() > 1
+            && now_ns < *self.exec_due_ns.get_or_insert(now_ns + SPAWN_PATIENCE_NS)
+            && self.is_beside_birth(tid)
+    }
+
+    /// No further one is begun meanwhile.
+    pub(super) fn births_await_exec(&self) -> bool {
+        self.exec_due_ns.is_some_and(|due_ns| monotonic_ns() < due_ns)
+    }
+
     /// An exec keeps the flags of the thread's signal stack, so the deputy thread is given them first.
     pub(super) async fn on_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         self.park(tid).await?;
@@ -57,8 +80,11 @@ impl Body {
     }
 
     pub(super) async fn send_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
-        if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
-            if self.threads.values().any(|thread| thread.group != self.pid || thread.call().is_some_and(is_birth)) {
+        if self.is_own_thread(tid) {
+            self.exec_due_ns = None;
+        }
+        if self.threads.len() > 1 && self.is_own_thread(tid) {
+            if self.is_beside_birth(tid) {
                 return self.refuse(tid, nr, "would take the memory of a child that another thread is starting");
             }
             self.park_all().await?;

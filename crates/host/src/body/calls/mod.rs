@@ -216,11 +216,13 @@ impl Body {
             Duty::Detach => self.on_detach(tid, args),
             Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
+            Duty::Clone if self.births_await_exec() => self.put_off(tid, notice),
             Duty::Clone => self.on_clone(tid, nr, args),
             // They survive an exec, and the deputy does not have them.
             Duty::Exec if self.is_own_thread(tid) && self.cpu_timers.is_any_set() => {
                 self.refuse(tid, nr, "has to keep its CPU timers")
             }
+            Duty::Exec if self.exec_awaits_births(tid) => self.put_off(tid, notice),
             Duty::Exec => self.on_exec(tid, nr, args).await,
             Duty::SetLimit => self.on_set_limit(tid, nr, args),
             Duty::Exit => self.on_exit(tid, args),
