@@ -8,4 +8,13 @@ Found by a model following other testers' leads.
 
 **Test.** `tests/cases/own-thread-count-ignored`. The test of joblib's workers now asks OpenBLAS for its threads, where it read the variable.
 
-**What is left.** MKL, BLIS and NumExpr still get a number. We know of no value that all their readers take for none.
+**MKL and BLIS** were mended later. With `OMP_NUM_THREADS=3`, they reported these counts:
+
+| their own variable | 1 | 0 | -1 | empty |
+|---|---|---|---|---|
+| MKL 2026.3 | 1 | **3** | 1 | 3 |
+| BLIS 0.9.0 | 1 | 0 | **3** | 0 |
+
+So MKL gets 0 and BLIS -1 (`tests/cases/blis-thread-count-ignored`). MKL is too large for the tests, which check only its variable.
+
+**What is left.** NumExpr 2.8.4 has no such value, and still gets a number (`tests/cases/numexpr-thread-count-ignored`). Without one, joblib would give each worker its share of all the CPUs.
