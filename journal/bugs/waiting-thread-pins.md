@@ -8,13 +8,8 @@ Two workers compute on one core beside an idle node. Each has a second thread th
 ## Cause
 Since 35176317 `check_waits_for` refuses every departure while any thread is in such a wait, which may last for the whole run. Since 355d5dfc that refusal counts as passing, so `roam events` has no line for it; `roam why` does tell.
 
-## Not fixed
-The refusal stays, since a process that keeps to its home is a lesser bug than data that is silently lost. `roam why` names the wait. Only [a move for lack of memory](waiting-thread-stalls-job.md) now passes over a waiting reader.
+## Fix
+The keeper [stands in at the pipe](evacuated-in-fifo-open.md) during the move, so that wait refuses none. `tests/cases/waiting-thread-pins` shows it.
 
-These options were judged by reading, and none was built:
-- **Refusing only if no other thread computes** brings back [moved-in-fifo-open](moved-in-fifo-open.md) and [moved-loses-message](moved-loses-message.md) for every program with threads.
-- **Passing over readers in every move** loses the bytes of a writer that opens with `O_RDWR` and closes during the move.
-- **A stand-in open by the keeper** lets an ordinary writer come and go unseen, so the resumed open has to be woken, which wakes other readers too. If a handler ends that open first, bytes are lost that are safe today. And nothing can stand in at a message queue.
-- **Leaving the thread in its call** is exact. But a departure has to stop each thread to read its registers, and the call's buffers are in memory that leaves.
-
-`tests/cases/waiting-thread-pins` shows it, and is expected to fail.
+## What is left
+Nothing can stand in at a message queue, or for a confined job. That refusal stays, since a process that keeps to its home is a lesser bug than [a message that is silently lost](moved-loses-message.md). `roam why` names the wait. `tests/cases/queue-waiter-pins` is expected to fail.

@@ -9,6 +9,8 @@ Four workers grow to 200 MB each on a home of 400 MB, beside two idle nodes of 2
 That of [waiting-thread-pins](waiting-thread-pins.md): since 35176317 they may not leave. Why taking turns at home does not finish them was not examined.
 
 ## Fix
+What follows now holds only where the keeper cannot [stand in at the pipe](evacuated-in-fifo-open.md).
+
 A move for lack of memory is no longer refused for a thread that waits to open a named pipe for reading. A writer that blocks in its own open waits until the reader is back.
 
 **Cost.** During that move, as at b1890f55, a writer that opens with `O_NONBLOCK` gets `ENXIO`, and one that opens with `O_RDWR`, writes and closes loses its bytes. That takes such a writer just then, whereas the stall took only plain use.

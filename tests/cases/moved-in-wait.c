@@ -2,6 +2,7 @@
  * waiter sleeps in its call: at once, or with NODE while `roam move` has the waiter stopped. The status is 0 if all went as natively. */
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -37,6 +38,21 @@ static int collect_from_fifo(void) {
     long got = read(reader, result, sizeof result);
     printf("the collector read %ld of 6 bytes before the end of the pipe\n", got);
     return got != 6;
+}
+
+/* The descriptor has to be the very one that the wait would have given: with the lowest number, its flags, and a hang-up to report. */
+static int read_fifo(void) {
+    int lowest = dup(1);
+    close(lowest);
+    struct pollfd end = {syscall(SYS_open, "fifo", O_RDONLY | O_CLOEXEC)};
+    return end.fd != lowest || fcntl(end.fd, F_GETFD) != FD_CLOEXEC || fcntl(end.fd, F_GETFL) & O_NONBLOCK ||
+           poll(&end, 1, 20000) != 1 || read(end.fd, message.text, 8) != 6;
+}
+
+static int write_and_remove(void) {
+    int writer = open("fifo", O_WRONLY | O_NONBLOCK);
+    printf(writer < 0 ? "the writer found no reader\n" : "the writer found its reader\n");
+    return write(writer, "result", 6) != 6 || close(writer) || unlink("fifo");
 }
 
 static int receive(void) {
@@ -84,6 +100,7 @@ static const struct kind {
     int call, (*waiter)(void), (*partner)(void);
 } KINDS[] = {
     {"fifo", SYS_open, write_fifo, collect_from_fifo},
+    {"fifo-reader", SYS_open, read_fifo, write_and_remove},
     {"message", SYS_msgrcv, receive, send_and_remove},
     {"record", SYS_recvfrom, read_record, send_half_record},
     {"linger", SYS_close, linger, do_nothing},

@@ -74,7 +74,10 @@ print(*joblib.Parallel(2)([joblib.delayed(threads)()]))";
     home.install(&program("count_cpus"));
     assert_eq!(home.exec(&["roam", "run", "--cpus", "64", "python3", "-c", BLAS]).ok(), "1");
     assert_eq!(
-        home.shell("OMP_NUM_THREADS=3 roam run --cpus 64 sh -c 'count_cpus; echo $NUMEXPR_NUM_THREADS $MKL_NUM_THREADS'").ok(),
+        home.shell(
+            "OMP_NUM_THREADS=3 roam run --cpus 64 sh -c 'count_cpus; echo $NUMEXPR_NUM_THREADS $MKL_NUM_THREADS'"
+        )
+        .ok(),
         "64 64 3\n3 0"
     );
     assert_eq!(home.shell("roam run sh -c 'nproc; echo $OMP_NUM_THREADS'").ok(), "1\n");

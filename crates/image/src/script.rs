@@ -141,6 +141,11 @@ pub fn is_running(registers: &Registers) -> bool {
 
 /// Runs one call from the `syscall` instruction at `site`: for a process that has no stub yet, or is to lose it.
 pub async fn call_at(thread: &Tracee, site: u64, nr: i64, args: [u64; 6]) -> io::Result<u64> {
+    checked(nr as u64, attempt_at(thread, site, nr, args).await?)
+}
+
+/// The same, but it returns the call's result even if that is an error.
+pub async fn attempt_at(thread: &Tracee, site: u64, nr: i64, args: [u64; 6]) -> io::Result<i64> {
     let result = borrow(thread, async |own| {
         let mut registers = Registers { rax: nr as u64, ..own.at(site) };
         registers.set_args(args);
@@ -148,10 +153,10 @@ pub async fn call_at(thread: &Tracee, site: u64, nr: i64, args: [u64; 6]) -> io:
         run_through_call(thread).await?;
         Ok(thread.registers()?.result())
     });
-    checked(nr as u64, result.await?)
+    result.await
 }
 
-/// The same in one stop instead of two, for a process that has the stub but no memory for scripts yet.
+/// As `call_at`, in one stop instead of two, for a process that has the stub but no memory for scripts yet.
 pub async fn call_in_stub(thread: &Tracee, nr: i64, args: [u64; 6]) -> io::Result<u64> {
     let result = borrow(thread, async |own| {
         let mut registers = Registers { rax: nr as u64, ..own.at(code::call()) };

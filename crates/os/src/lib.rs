@@ -10,6 +10,7 @@ pub mod cpu;
 pub mod credentials;
 pub mod disk;
 mod exits;
+pub mod fifo;
 pub mod file_facts;
 pub mod huge;
 pub mod inherit;

@@ -3,8 +3,7 @@
 //! It opens each file by its name. In case that leads elsewhere by now, the keeper has held the file, and can pass it in.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Weak};
@@ -14,17 +13,18 @@ use roam_abi::cpu::words_of;
 use roam_image::memory::{overlaps, span};
 use roam_image::script::Script;
 use roam_os::disk::HeldFile;
-use roam_os::task::{borrow_descriptor, reopen_input};
+use roam_os::task::reopen_input;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::deferred::{Deferred, MOST_CALLS, MOST_OPENS, SIGNALS, SignalAction};
 use roam_protocol::fscache::CacheLease;
 use roam_protocol::leased_view::HeldId;
+use roam_stub::code;
 use roam_stub::layout::ZONE;
 use rustix::fs::OFlags;
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 
 use crate::files::sources::Source;
+use crate::trace::passing::Receiver;
 
 /// Far more than a runner sends before it waits.
 const MOST_QUEUES: usize = 256;
@@ -158,7 +158,9 @@ impl Owed {
             false => reopen_input(file, OFlags::from_bits_retain(flags as u32)).map(|file| Arc::new(file.into())),
         };
         let files = self.opens().zip(&self.files).map(reopen).collect::<io::Result<Vec<_>>>()?;
-        let mut passed = if files.is_empty() { Vec::new() } else { pass(&files, pid, thread).await? }.into_iter();
+        let (files, receiver) =
+            (Vec::from_iter(files.iter().map(AsFd::as_fd)), Receiver { thread, group: pid, site: code::call() });
+        let mut passed = if files.is_empty() { Vec::new() } else { receiver.pass(&files, true).await? }.into_iter();
         let mut script = Script::default();
         self.write_calls(&mut script, |_, descriptor, _| passed.next().unwrap_or(descriptor));
         script.run(thread).await.map(drop)
@@ -224,43 +226,4 @@ pub async fn list_actions(thread: &Tracee) -> io::Result<Vec<SignalAction>> {
     let rooms: Vec<_> = (1..=SIGNALS as u64).map(ask).collect();
     let results = script.run(thread).await?;
     Ok(rooms.into_iter().map(|room| results.words(room)).collect())
-}
-
-/// Through a pair of sockets that the deputy has only meanwhile.
-async fn pass(files: &[Arc<HeldFile>], pid: Pid, thread: &Tracee) -> io::Result<Vec<i32>> {
-    const HEADER_WORDS: usize = 2;
-    const CONTROL_WORDS: usize = HEADER_WORDS + MOST_OPENS.div_ceil(2);
-    let halves = |word: &u64| [*word as i32, (word >> 32) as i32];
-    let mut script = Script::default();
-    let pair = script.room(1);
-    let made = script.attempt(SYS_socketpair, &[AF_UNIX as u64, SOCK_DGRAM as u64, 0, pair]);
-    let results = script.run(thread).await?;
-    if results.result(made) < 0 {
-        return Err(io::Error::from_raw_os_error(-results.result(made) as i32));
-    }
-    let [near, far] = halves(&results.words::<1>(pair)[0]);
-
-    let descriptors: Vec<_> = files.iter().map(AsFd::as_fd).collect();
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_OPENS))];
-    let mut rights = SendAncillaryBuffer::new(&mut space);
-    rights.push(SendAncillaryMessage::ScmRights(&descriptors));
-    let sent = borrow_descriptor(pid.0, near)
-        .and_then(|socket| Ok(rustix::net::sendmsg(socket, &[IoSlice::new(&[])], &mut rights, SendFlags::DONTWAIT)?));
-
-    let mut script = Script::default();
-    let control = script.room(CONTROL_WORDS);
-    let message = script.data(&[0, 0, 0, 0, control, 8 * CONTROL_WORDS as u64, 0]);
-    script.attempt(SYS_recvmsg, &[far as u64, message, MSG_DONTWAIT as u64]);
-    script.call(SYS_close, &[near as u64]);
-    script.call(SYS_close, &[far as u64]);
-    let control = script.run(thread).await?.words::<CONTROL_WORDS>(control);
-    sent?;
-    let count = (control[0] as usize).saturating_sub(8 * HEADER_WORDS) / size_of::<i32>();
-    let numbers: Vec<_> = control[HEADER_WORDS..].iter().flat_map(halves).take(count).collect();
-    if numbers.len() == files.len() {
-        return Ok(numbers);
-    }
-    let mut script = Script::default();
-    numbers.iter().for_each(|number| _ = script.call(SYS_close, &[*number as u64]));
-    script.run(thread).await.and(Err(io::Error::from_raw_os_error(EMFILE)))
 }

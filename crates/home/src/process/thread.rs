@@ -22,6 +22,7 @@ use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::kept_file::KeptFile;
 use crate::trace::leaving::Leaving;
 use crate::trace::servers;
+use crate::trace::stand_in::StandIn;
 use crate::trace::transfer::Transfer;
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
@@ -72,6 +73,8 @@ pub struct Thread {
     pub entry: Entry,
     /// Set while it is in a transfer whose descriptor another thread may close. The other end sees no close until this is dropped.
     pub kept_file: Option<Arc<KeptFile>>,
+    /// Set from before it is taken out of an open of a named pipe, until it leaves that call again.
+    pub stand_in: Option<Box<StandIn>>,
     pub at_exit: Owed,
     /// The call in which it was shielded, since another thread closed the descriptor that it waits on. No stop tells of its end.
     pub orphaned_call: Option<(u64, [u64; 6])>,
@@ -192,6 +195,7 @@ impl Thread {
             resumed: None,
             entry: Entry::default(),
             kept_file: None,
+            stand_in: None,
             at_exit: Owed::default(),
             orphaned_call: None,
             stale_signals: 0,
@@ -217,6 +221,11 @@ impl Thread {
 
     pub fn is_held(&self) -> bool {
         matches!(self.state, State::Held(_))
+    }
+
+    /// Whether it may be asleep in a call of the program's.
+    pub fn may_wait(&self) -> bool {
+        !self.is_held() && !self.is_parked() && self.slot.as_ref().is_none_or(|slot| slot.posted.is_some())
     }
 
     /// Whether it is to go back into a call that it was taken out of.

@@ -53,6 +53,7 @@ const POPULATING_CALLS: [i64; 5] =
     [libc::SYS_madvise, libc::SYS_mlock, libc::SYS_mlock2, libc::SYS_mlockall, libc::SYS_mmap];
 /// So does every call that waits for the reader of a userfaultfd, which is often another thread of the process.
 const USERFAULT_WAITS: [&str; 2] = ["handle_userfault", "userfaultfd_"];
+const PIPE_WAITS: [&str; 2] = ["wait_for_partner", "fifo_open"];
 
 #[derive(Default)]
 pub struct Servers {
@@ -95,7 +96,7 @@ pub fn may_hold_mappings(thread: &Tracee) -> bool {
 pub fn visible_wait(thread: &Tracee) -> Option<&'static str> {
     const LINGERS: &str = "for its socket to close";
     const WAITS: [(&[&str], &str); 3] = [
-        (&["wait_for_partner", "fifo_open"], "to open a named pipe"),
+        (&PIPE_WAITS, "to open a named pipe"),
         (&["do_msgrcv", "do_msgsnd", "wq_sleep", "do_mq_timed"], "at a message queue"),
         (&["sk_stream_wait_close"], LINGERS),
     ];
@@ -106,6 +107,15 @@ pub fn visible_wait(thread: &Tracee) -> Option<&'static str> {
         return Some(LINGERS);
     }
     WAITS.iter().find(|(names, _)| names.iter().any(|name| place.starts_with(name))).map(|(_, what)| *what)
+}
+
+/// Whether the thread waits for the other end of a named pipe to be opened.
+pub fn opens_pipe(thread: &Tracee) -> bool {
+    own_text(thread, "wchan").is_some_and(|place| is_pipe_wait(&place))
+}
+
+pub fn is_pipe_wait(wchan: &str) -> bool {
+    PIPE_WAITS.iter().any(|name| wchan.starts_with(name))
 }
 
 /// Whether the thread sleeps in an open that is for reading alone.

@@ -141,6 +141,7 @@ impl Process {
         let halted = async {
             self.check_move(&node)?;
             point("reserved", self.pid).await;
+            ensure!(self.are_pipes_quiet().await, "{} to open a named pipe that is busy", queues::WAITING);
             self.check_waits_for(&cause)?;
             let frozen_since = Instant::now();
             self.halt_for_move().await.map_err(|error| anyhow!(Delay(format!("{error:#}"))))?;

@@ -16,7 +16,8 @@ use crate::trace::{obstacles, servers};
 pub const WAITING: &str = "it is waiting";
 
 impl Process {
-    /// Fails if a thread is in a wait that may last for ever and in which others can see it, unless its process has to leave its host.
+    /// Fails if a thread is in a wait that may last for ever and in which others can see it, unless its process has to leave its host
+    /// or the keeper can stand in for it.
     pub(super) fn check_waits_for(&self, cause: &Cause) -> anyhow::Result<()> {
         let is_optional = match cause {
             Cause::Order { reason, asker: Some(_), .. } => reason == MoveOrder::BY_USER,
@@ -29,11 +30,11 @@ impl Process {
         }
         // One that lacks memory might stand still for good, and a writer that blocks in its open waits for a reader's return.
         let lacks_memory = cause.reason() == Reason::Memory.to_string();
-        let running = self.threads.values().filter(|thread| !thread.is_held() && !thread.is_parked());
-        let in_calls = running.filter(|thread| thread.slot.as_ref().is_none_or(|slot| slot.posted.is_some()));
-        in_calls
+        self.threads
+            .values()
+            .filter(|thread| thread.may_wait())
             .filter(|thread| !(lacks_memory && servers::opens_to_read(&thread.tracee)))
-            .find_map(|thread| servers::visible_wait(&thread.tracee))
+            .find_map(|thread| servers::visible_wait(&thread.tracee).filter(|_| self.pipe_wait(thread).is_none()))
             .map_or(Ok(()), |what| anyhow::bail!("{WAITING} {what}"))
     }
 

@@ -22,6 +22,7 @@ pub mod recipients;
 mod rings;
 mod seams;
 mod shields;
+mod stand_ins;
 mod strict_mode;
 pub mod views;
 pub mod wakes;
@@ -42,8 +43,11 @@ use crate::trace::interrupted::Entry;
 use crate::trace::{containers, details};
 
 impl Process {
-    pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
+    pub async fn on_status(&mut self, tid: Pid, mut status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
+        if self.threads.get(&tid).is_some_and(|thread| thread.stand_in.is_some()) {
+            status = Box::pin(self.put_open_first(tid, status)).await?;
+        }
         if let (Status::Signal(signal), Some(thread)) = (status, self.threads.get(&tid)) {
             let is_fatal = || {
                 Disposition::of(&thread.tracee, signal)
@@ -250,7 +254,9 @@ impl Process {
     /// Whether something waits for this thread to be parked.
     fn must_trap(&self, tid: Pid) -> bool {
         let is_recipient = self.program.passing.iter().any(|passing| passing.to == tid);
-        let is_wanted = |thread: &Thread| thread.lent_to.is_some() || !thread.tracee.is_mask_settled();
+        let has_left_pipe = |thread: &Thread| thread.stand_in.is_some() && thread.resumed.is_none();
+        let is_wanted =
+            |thread: &Thread| thread.lent_to.is_some() || !thread.tracee.is_mask_settled() || has_left_pipe(thread);
         let is_wanted = self.threads.get(&tid).is_some_and(is_wanted)
             || self.program.masks.left_behind != 0 && self.is_own_thread(tid);
         self.halting || self.lacks_filter(tid) || is_wanted || is_recipient || self.catch_up.keeps_parked(tid)

@@ -32,6 +32,7 @@ const HELD_POLL: Duration = Duration::from_millis(200);
 impl Process {
     /// Parks every thread. They stay so until `release_all`.
     pub async fn halt(&mut self) -> anyhow::Result<()> {
+        self.stand_in().await?;
         self.begin_halt();
         self.await_halt(false, HALT_SPELLS).await
     }
@@ -73,8 +74,12 @@ impl Process {
     /// and `raise` would return too soon.
     pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
         self.await_queues().await?;
+        self.stand_in().await?;
         self.begin_halt();
         self.await_halt(true, HALT_SPELLS).await?;
+        for tid in self.threads.tids() {
+            self.review_stand_in(tid).await?;
+        }
         self.publish_states();
         let mut turns = BTreeMap::new();
         while let Some(tid) = self.next_signalled(&turns) {
@@ -159,6 +164,8 @@ impl Process {
         if thread.lent_to.is_some() || awaits_call {
             return Ok(());
         }
+        self.settle_stand_in(tid).await?;
+        let thread = self.thread(tid)?;
         if let Some(interrupted) = thread.interrupted {
             let registers = thread.tracee.registers()?;
             let interrupted = interrupted.confirm(CallName::before(&registers))?;
@@ -325,6 +332,7 @@ impl Process {
         }
         thread.enter_rest_of_call(confirmed?)?;
         thread.interrupted = None;
+        thread.stand_in.iter_mut().for_each(|stand_in| stand_in.await_relief(tracee.clone()));
         if thread.has_disabled_for_empty() && Box::pin(self.call_with_empty_stack(tid)).await? {
             return Ok(());
         }

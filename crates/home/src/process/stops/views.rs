@@ -29,6 +29,7 @@ use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::Thread;
 use crate::record::{Legacy, Mail, Record};
 use crate::trace::containers;
+use crate::trace::stand_in::is_pipe;
 use crate::trace::views::{self, BlockedCall, ProcFile, Read, Unread};
 use crate::trace::{control, signalfd};
 
@@ -77,13 +78,14 @@ fn may_differ_away(path: &[u8]) -> bool {
     View::named(name).is_some_and(View::has_counters) || views::ONLY_AT_HOME.contains(&name)
 }
 
-/// The same for the file to which the path leads, since a link can give that any name.
-fn may_lead_to_view(thread: &Tracee, folder: i32, path: &[u8]) -> bool {
-    let name = || std::fs::read_link(path_of(&thread.task()?.find_cached(folder, path)?));
+/// The same for the file to which the path leads, since a link can give that any name. A named pipe counts too: see `stand_ins`.
+fn needs_exit_stop(thread: &Tracee, folder: i32, path: &[u8]) -> bool {
+    let look = || {
+        let place = thread.task()?.find_cached(folder, path)?;
+        Ok(may_differ_away(std::fs::read_link(path_of(&place))?.as_os_str().as_encoded_bytes()) || is_pipe(&place))
+    };
     let is_unknown = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
-    path.is_empty()
-        || may_differ_away(path)
-        || name().map_or_else(is_unknown, |name| may_differ_away(name.as_os_str().as_encoded_bytes()))
+    path.is_empty() || may_differ_away(path) || look().unwrap_or_else(is_unknown)
 }
 
 fn is_kernels(path: &[u8]) -> bool {
@@ -133,7 +135,7 @@ impl Process {
             None => Vec::new(),
         };
         let folder = open.folder.map_or(libc::AT_FDCWD, |at| args[at] as i32);
-        thread.at_exit.stop_if(may_write_memory || is_rewound || may_lead_to_view(&thread.tracee, folder, &path));
+        thread.at_exit.stop_if(may_write_memory || is_rewound || needs_exit_stop(&thread.tracee, folder, &path));
         let are_all_for_home = self.job.spec.recovery.is_some() || self.job.spec.options.is_confined();
         if are_all_for_home || is_kernels(&path) {
             self.record.facts.borrow_mut().opens_for_home += 1;
@@ -142,7 +144,7 @@ impl Process {
         let is_plain = self.threads.len() == 1 && self.filters.allow_keepers_calls() && !self.has_cause_to_follow();
         if is_plain && !are_all_for_home && self.job.cpus.is_none() {
             let tracee = &self.thread(tid)?.tracee;
-            tracee.pass_opens(|thread, folder, path| !is_kernels(path) && !may_lead_to_view(thread, folder, path));
+            tracee.pass_opens(|thread, folder, path| !is_kernels(path) && !needs_exit_stop(thread, folder, path));
         }
         Ok(())
     }

@@ -273,6 +273,9 @@ impl Process {
     pub(super) async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.catch_up.finish_call(&self.threads.at(tid)?.tracee)?;
         self.finish_relay(tid)?;
+        if !self.halting {
+            self.withdraw_stand_in(tid).await?;
+        }
         let thread = self.thread(tid)?;
         let corrects_usage = thread.at_exit.corrects_usage();
         thread.at_exit.settle(&thread.tracee)?;
