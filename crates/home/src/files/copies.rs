@@ -9,6 +9,7 @@ use roam_image::memory::overlaps;
 use roam_protocol::image::{Backing, Image, Mapping};
 use roam_protocol::ranges::{self, Ranges};
 
+use super::pushes::Opened;
 use super::sources::Source;
 
 /// Files that have been deleted take room on their disk only because they are pinned.
@@ -22,6 +23,8 @@ pub const SHORT_OF_ROOM: &str = "a replay would need a file that it has unmapped
 #[derive(Clone, Default)]
 pub struct MappedCopies {
     parts: Vec<(Range<u64>, Arc<Source>)>,
+    /// The keeper's openings of files that have been unmapped.
+    closing: Vec<Opened>,
     /// Their servers have been asked since the call returned whose reply is about to be sent.
     pub are_confirmed: bool,
 }
@@ -40,7 +43,15 @@ impl MappedCopies {
             sources.push(source);
         }
         sources.retain(|source| !self.sources().any(|mapped| Arc::ptr_eq(mapped, source)));
+        self.closing.extend(sources.iter().filter_map(|source| source.held.pushes.take_opened()));
         sources
+    }
+
+    /// To be called before a reply, after which the process may delete them.
+    pub async fn close_unmapped(&mut self) {
+        for opened in std::mem::take(&mut self.closing) {
+            opened.close().await;
+        }
     }
 
     pub fn sources(&self) -> impl Iterator<Item = &Arc<Source>> {

@@ -50,7 +50,7 @@ pub struct Held {
     pub(super) confirmed_uses: Locked<u64>,
     /// Set if it is on a server, and a body has a copy for a shared mapping.
     pages: OnceLock<Arc<CachedPages>>,
-    pushes: Pushes,
+    pub(super) pushes: Pushes,
     /// Locked while one is being placed, so that processes which leave together share it.
     canaries: Mutex<Vec<Canary>>,
     /// The least that `note_length` has found.

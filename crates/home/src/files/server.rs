@@ -144,6 +144,22 @@ impl<T: Send + Sync> Remote<T> {
         self.server.clone().unless_stalled(0, self.run(work)).await
     }
 
+    /// As dropping it, but waits a little for the close.
+    pub async fn close(self: Arc<Self>) {
+        if let Some(mut last) = Arc::into_inner(self) {
+            let _ = tokio::time::timeout(STEP, tokio::spawn(last.closing())).await;
+        }
+    }
+
+    fn closing(&mut self) -> impl Future<Output = io::Result<()>> + use<T> {
+        let (value, server) = (self.value.take(), self.server.clone());
+        let close = move || {
+            drop(value);
+            Ok(())
+        };
+        async move { server.run(close).await }
+    }
+
     pub async fn run<R: Send + 'static>(
         self: Arc<Self>,
         work: impl FnOnce(&T) -> io::Result<R> + Send + 'static,
@@ -155,16 +171,11 @@ impl<T: Send + Sync> Remote<T> {
 impl<T: Send + Sync> Drop for Remote<T> {
     fn drop(&mut self) {
         // A file that is closed later would be in the way of a lease or an unmount that the job has been promised.
-        if self.server.is_local() && !self.server.copies_up() {
+        if self.value.is_none() || self.server.is_local() && !self.server.copies_up() {
             return;
         }
-        let (value, server) = (self.value.take(), self.server.clone());
-        let close = move || {
-            drop(value);
-            Ok(())
-        };
         if let Ok(runtime) = Handle::try_current() {
-            runtime.spawn(async move { server.run(close).await });
+            runtime.spawn(self.closing());
         }
     }
 }

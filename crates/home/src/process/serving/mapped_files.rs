@@ -130,7 +130,11 @@ impl Process {
 
     /// To be called before a reply, which could have new bytes of a file that another client of its server has written.
     pub async fn ask_servers_of_copies(&mut self) {
-        let Some(deputy) = self.role.deputy_mut().filter(|deputy| deputy.copies.need_a_server()) else { return };
+        let Some(deputy) = self.role.deputy_mut() else { return };
+        deputy.copies.close_unmapped().await;
+        if !deputy.copies.need_a_server() {
+            return;
+        }
         self.job.files.watches.catch_up();
         for source in deputy.copies.sources() {
             self.job.files.watches.ask_server(&source.held).await;
