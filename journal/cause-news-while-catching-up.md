@@ -20,3 +20,5 @@ A lookup and a `statx` for each such call while a process catches up; that was n
 ## What is left
 **This narrows the wrong answer, and does not end it.** For up to 0.9 s of its CPU time, such a process can still act on a name that has gone, on a new folder or a listing, on `/proc`, on shared memory or a mapped file, on an `fstat`, or on a file whose server's clock is behind.
 Its clock readings are later than the `kill` too. Only giving up the catching up would end all that, and held processes would then die of signals that they natively handle.
+
+An idea that has not been tried: a killer inside the job waits, at its next call other than `kill`, until its victims have caught up. It could then see no late write. But a loop that makes other calls between its kills would [crawl](bugs/second-kill-crawls.md).

@@ -9,10 +9,10 @@ Eight children compute for 0.25 s, sleep for a moment and set a handler. A signa
 Their turns had a quarter of a core between them, so they had not got that far. Catching up ends sooner.
 
 ## Fix
-A short queue [sets itself up side by side](largest-growers-wait.md), which also has the cost.
+Held processes get [their native share of home's cores](../cause-rationed-turns.md). At first only a queue of up to 16 for each core did, for a second each.
 
 ## Test
-`tests/cases/held-sleeper-dies`.
+`tests/cases/held-sleeper-dies` and `tests/cases/held-in-long-queue-dies`.
 
 ## What is left
-A process in a long queue, under `--max-cores`, or whose growth is rationed can still be that far behind.
+A process in its first second, under `--max-cores`, or whose growth is rationed can still be that far behind: `tests/cases/held-under-limit-dies`.

@@ -45,3 +45,7 @@ The first worker of such a job is ready as late as natively. Hosts stay idle mea
 
 ## Attacks
 A second reader read the fix and found nothing, but tried no other programs.
+
+## Why no rule for holding ends it
+Late workers now have [their native share of home](../cause-rationed-turns.md), and that is not enough, by the numbers of the fourth attempt: a worker on a host is twenty times as fast as one of the 22 at home, with or without holds.
+So `pools` stays. To be safe it would have to wait without a limit, which breaks the promise of 30 s.

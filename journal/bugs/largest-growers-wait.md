@@ -39,3 +39,9 @@ Not counting a runnable start as asleep made that 7 of 7, and was not kept.
 
 ## Partly undone
 Turns that grew into home's last memory [got workers killed](late-growers-fill-home.md), so they no longer do. `largest-growers-wait` is open again, and the other two cases stay quick.
+The second of CPU time for a short queue has since given way to [a general rule](../cause-rationed-turns.md).
+
+## A bound on the wait, which failed
+A queue that fitted could grow into the last memory once it had stood still for 15 s. This case then passed in 18 to 20 s, and so did `late-growers-fill-home`, whose workers grow again after 14 s.
+With 20 s in place of those 14, none of its twelve workers had ended well after 55 s, and the kernel had killed one. Any bound has such a job, so none was kept.
+Growth into that memory is safe only if it can be taken back, as it could if home put held processes on its disk.

@@ -17,4 +17,4 @@ To exempt every latecomer to a pool that has started was rejected: a second pool
 `tests/cases/renewed-pool-stays-home`.
 
 ## Cost
-A pool does not start in step if its parent has, at that time, workers of the same program of which one has ended.
+A pool did not start in step if its parent had workers of the same program of which one had ended. So [each end now admits one replacement](second-pool-out-of-step.md), and the hosts use 79%.

@@ -7,4 +7,6 @@ the last call, it ended within 25 s.
 
 **Cause.** That of [second-pool-out-of-step](second-pool-out-of-step.md): once one worker has ended, all 22 new ones pass for replacements.
 
-**Open.** `tests/cases/resized-joblib-hangs` shows it.
+**Fix.** The same too. The script ends within 27 s.
+
+**Test.** `tests/cases/resized-joblib-hangs`. It keeps its mark for the reason that [joblib-exit-hangs](joblib-exit-hangs.md) does: a busy machine needs over 25 s for the starts.

@@ -200,7 +200,19 @@ impl Scheduler {
     /// With what its user has said: the size that a worker grows to, and the most cores that the job may take.
     pub fn as_stated(mut self, worker_bytes: Option<u64>, most_cores: Option<u32>) -> Scheduler {
         self.table.kinds.stated_bytes = worker_bytes.unwrap_or(0);
-        Scheduler { most_cores, ..self }
+        self.most_cores = most_cores;
+        if self.holds_only_for_limit() {
+            self.table.begin_to_hold(self.room_under_limit());
+        }
+        self
+    }
+
+    fn holds_only_for_limit(&self) -> bool {
+        self.mode == Mode::Manual && self.most_cores.is_some()
+    }
+
+    fn room_under_limit(&self) -> HomeRoom {
+        HomeRoom { slots: self.home_slots, load: self.sites[&Destination::Home].usage.load, bytes: u64::MAX }
     }
 
     /// A process has forked. The child may be held from the start.
@@ -671,6 +683,8 @@ impl Scheduler {
             pools::end_starts(now, &mut self.table, home, slots);
             cannot_fit = holds::save_memory(now, &mut self.table, &self.sites, &mut orders);
             replays::make_way(now, &mut self.table, &self.sites, &mut orders);
+        } else if self.holds_only_for_limit() {
+            self.table.classify(now, self.room_under_limit(), &mut orders);
         }
         self.core_limit = self.most_cores.map(|most| CoreLimit::enforce(now, &mut self.table, most, &mut orders));
         if let Some(limit) = self.core_limit.as_mut().filter(|_| !self.mode.spreads()) {
@@ -710,7 +724,11 @@ impl Scheduler {
             | time_slicing::resume(now, &mut self.table, &mut orders)
             | self.table.needs_watching(now);
         let longest = if is_urgent { self.fast_tick() } else { TICK.max(self.review_gap()) };
-        self.tick_period = if self.mode.spreads() { self.time_to_fill_home().min(longest) } else { TICK };
+        self.tick_period = match self.mode.spreads() {
+            true => self.time_to_fill_home().min(longest),
+            false if self.holds_only_for_limit() => longest,
+            false => TICK,
+        };
         let is_growing =
             self.table.processes.values().any(|process| process.runs_at_home() && process.meter.is_growing);
         let is_share_known = now >= self.started + RENEWAL;

@@ -19,30 +19,40 @@ const LONGEST_START: Duration = Duration::from_secs(25);
 /// A pool that has had no new worker for this long is complete.
 const COMPLETE: Duration = Duration::from_secs(1);
 
-/// What is known of the pool that a process works in.
+/// A worker's part in keeping count of its pool.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Pool {
-    Intact,
-    /// One of its workers has ended, so its work is under way. If it replaces them, there may always be one that is starting.
-    Renewed,
+    Member,
+    /// It keeps the place of one that has ended. So the places go with a pool that closes, and the next pool finds none.
+    KeepsPlace,
 }
 
-/// A new worker starts in step with the others, unless it replaces one.
+/// The workers of a pool that this process is in, or would be.
+fn members(table: &mut Table, pid: Pid) -> impl Iterator<Item = &mut Process> {
+    let key = table.get(pid).map(|worker| (worker.parent, worker.kind));
+    table.processes.values_mut().filter(move |it| it.pool.is_some() && Some((it.parent, it.kind)) == key)
+}
+
+/// A new worker takes the place of one that has ended. If there is none the pool grows, and all of it that is at home waits.
 pub(super) fn join(now: Duration, table: &mut Table, pid: Pid) {
-    let Some(key) = table.get(pid).map(|worker| (worker.parent, worker.kind)) else { return };
-    let replaces = table.processes.values().any(|it| it.pool == Some(Pool::Renewed) && (it.parent, it.kind) == key);
-    if let Some((worker, _)) = table.get_mut(pid) {
-        worker.pool = Some(if replaces { Pool::Renewed } else { Pool::Intact });
-        worker.joined_pool = (!replaces).then_some(now);
+    table.get_mut(pid).into_iter().for_each(|(worker, _)| worker.pool = Some(Pool::Member));
+    if let Some(keeper) = members(table, pid).find(|it| it.pool == Some(Pool::KeepsPlace)) {
+        keeper.pool = Some(Pool::Member);
+        return;
+    }
+    for worker in members(table, pid).filter(|it| it.is_home() && !it.is_moving()) {
+        worker.joined_pool.get_or_insert(now);
     }
 }
 
-/// The first worker of a pool that ends lets the others leave.
+/// A worker that ends leaves its place. If it was still waiting, the work is under way, and the others wait no longer.
 pub(super) fn note_end(table: &mut Table, pid: Pid) {
-    let ended = table.get(pid).filter(|process| process.pool == Some(Pool::Intact));
-    let Some(key) = ended.map(|worker| (worker.parent, worker.kind)) else { return };
-    for worker in table.processes.values_mut().filter(|it| it.pool.is_some() && (it.parent, it.kind) == key) {
-        (worker.pool, worker.joined_pool) = (Some(Pool::Renewed), None);
+    let Some(&Process { pool: Some(part), joined_pool, .. }) = table.get(pid) else { return };
+    let places = 1 + usize::from(part == Pool::KeepsPlace);
+    let others = members(table, pid).filter(|it| it.pid != pid && it.pool == Some(Pool::Member));
+    others.take(places).for_each(|worker| worker.pool = Some(Pool::KeepsPlace));
+    if joined_pool.is_some() {
+        members(table, pid).for_each(|worker| worker.joined_pool = None);
     }
 }
 

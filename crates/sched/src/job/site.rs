@@ -180,6 +180,9 @@ impl Usage {
             self.work += work_left(process, lengths) * (demand + unstarted).min(1.0);
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
             self.held += process.threads(kinds);
+        } else if process.has_turn() && !process.sleeps_in_turn() {
+            // What the job's own turns take is no sign that its grant is worth less.
+            self.rate += process.meter.rate;
         }
         if disk_bytes > 0 {
             // One that is bound for home leaves its place to a sibling.

@@ -107,6 +107,11 @@ impl Table {
         }
     }
 
+    /// Newborns are held from now on.
+    pub fn begin_to_hold(&mut self, home: HomeRoom) {
+        self.home = Some(home);
+    }
+
     pub fn get(&self, pid: Pid) -> Option<&Process> {
         let birth = self.birth_of(pid)?;
         self.processes.get(&birth).or_else(|| self.backlog.get(birth))

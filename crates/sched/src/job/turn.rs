@@ -16,8 +16,7 @@ pub(super) struct Turn {
     pub last: Option<Duration>,
     /// It was born or exec'd in a turn, so it has waited already.
     pub is_inherited: bool,
-    /// The CPU time and the memory that it has taken in all its turns.
-    pub cpu: Duration,
+    /// The memory that it has taken in all its turns.
     pub grown_bytes: u64,
     /// `None` until a turn has shown it.
     pub grows: Option<bool>,
@@ -49,8 +48,7 @@ impl Turn {
     }
 
     /// The process has used all of it.
-    pub fn run_out(&mut self, cpu: Duration) {
-        self.cpu = self.cpu.saturating_add(cpu);
+    pub fn run_out(&mut self) {
         (self.grows, self.under_way) = (Some(self.is_growing()), None);
     }
 

@@ -1,8 +1,9 @@
-//! A hold only slows a process: while there is memory for it, each held one gets turns where it is.
+//! A process that lacks only a core goes on at about its native speed: held ones take turns in the share of home's cores that
+//! they would have without roam. Only two things ration that: the user's limit on cores, and memory.
 //!
 //! All else in placement guesses which processes can wait, and the others may be waiting for any that does. So this asks
 //! nothing about what a process is for. In its turn it keeps its place in the queue for a core, and is listed as held. One
-//! that falls asleep costs nothing, so its turn lasts until it has used it (journal/bugs/stalled-pool.md).
+//! that falls asleep costs nothing, so its turn lasts until it has used it (journal/cause-rationed-turns.md).
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -24,8 +25,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Turns are as short as it takes for all to have one in this time, but their CPU time is within these limits.
 const ROUND: Duration = Duration::from_secs(4);
 const LENGTHS: (Duration, Duration) = (Duration::from_millis(3), Duration::from_millis(50));
-/// Turns take this part of home's cores or those that are idle, but this part of one core if the job's user has limited those.
-const SHARES: (f32, f32) = (0.25, 0.1);
+/// No more turns than this share one of home's cores, which the keeper needs too. They get four fifths of it.
+const MOST_PER_CORE: u32 = 4;
+/// Turns add this part of a core to a limit that the job's user has set.
+const BEYOND_LIMIT: f32 = 0.1;
 const LONGEST_REST: Duration = Duration::from_secs(3);
 /// A turn ends when the process has taken this much memory in it, and begins only if that much is spare.
 const STEP_BYTES: u64 = 16 << 20;
@@ -42,16 +45,12 @@ const MOST_EXTRA: u32 = 256;
 const FIRST_STARTS: (u32, Duration) = (32, Duration::from_secs(10));
 /// In this time home makes the first of them alone, and hosts take those for which they have a core.
 const HOSTS_LEAD: Duration = Duration::from_secs(2);
-/// In so much CPU time most programs have set their handlers and said that they are ready, which others may be waiting for.
-const SET_UP: Duration = Duration::from_secs(1);
-/// A queue is short with so many processes for each of home's cores.
-const SHORT_QUEUE: u32 = 16;
 /// A process of which its host says nothing keeps the next from its turn for this long.
 const SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// How many may have a turn at once, beyond one for each of home's cores.
+    /// How many may have a turn at once, beyond `Terms::at_once`.
     extra: u32,
     /// Until when the turns so far have used up their CPU time, and their memory.
     rests_until: Duration,
@@ -63,8 +62,8 @@ pub(super) struct Turns {
 /// What holds for one decision.
 struct Terms<'a> {
     sites: &'a Sites,
-    /// The cores that turns may use on average.
-    cores: f32,
+    /// So many turns at once get their native share of home's cores, beside the processes that have those.
+    at_once: u32,
     slots: Option<u32>,
     length: Duration,
     taken_bytes: u64,
@@ -76,8 +75,6 @@ struct Terms<'a> {
     /// Those that compute at home have stopped growing, so nobody has a better use for its last memory.
     is_home_settled: bool,
     is_home_idle: bool,
-    /// The queue is short and has not moved for a moment, so its processes set themselves up side by side, as they would natively.
-    may_all_set_up: bool,
 }
 
 impl Turns {
@@ -96,16 +93,16 @@ impl Turns {
         if chosen.is_empty() && now >= self.rests_until {
             chosen = self.choose(now, table, &terms, awake);
         }
-        let sets_up = |it: &Process| is_due(now, it) && terms.sets_up(it, table) && terms.has_memory(it, table);
-        chosen.extend(table.processes.iter().filter(|(_, process)| sets_up(process)).map(|(birth, _)| *birth));
+        let is_in_step = |it: &Process| is_due(now, it) && terms.is_in_step(it, table) && terms.has_memory(it, table);
+        chosen.extend(table.processes.iter().filter(|(_, process)| is_in_step(process)).map(|(birth, _)| *birth));
         for birth in &chosen {
             let Some(process) = table.processes.get_mut(birth).filter(|process| !process.has_turn()) else { continue };
             process.meter.restart(process.threads(&table.kinds));
             process.turn.begin(now, process.meter.cpu());
             orders.push(Order::Release(process.pid));
         }
-        let is_setting_up = |it: &Process| it.has_turn() && !it.sleeps_in_turn() && terms.sets_up(it, table);
-        awake > 0 || !chosen.is_empty() || table.processes.values().any(is_setting_up)
+        let is_starting = |it: &Process| it.has_turn() && !it.sleeps_in_turn() && terms.is_in_step(it, table);
+        awake > 0 || !chosen.is_empty() || table.processes.values().any(is_starting)
     }
 
     /// Those that have gone longest without a turn, as far as there is room beside the turns that are `awake`.
@@ -122,7 +119,7 @@ impl Turns {
             paced += u32::from(*is_paced);
             !is_paced || awake + paced <= 1 + self.extra
         });
-        due.truncate((terms.slots.unwrap_or(1).max(1) + self.extra).saturating_sub(awake) as usize);
+        due.truncate((terms.at_once + self.extra).saturating_sub(awake) as usize);
         due.into_iter().map(|(birth, ..)| birth).collect()
     }
 
@@ -140,14 +137,19 @@ impl Turns {
         let is_moving = self.front.is_some_and(|(_, since)| now < since + moving);
         let home = &sites[&Destination::Home];
         let idle_cores = home.cores() as f32 - home.usage.load;
-        let cores = slots.map_or(SHARES.1, |slots| idle_cores.max(SHARES.0 * slots.max(1) as f32));
+        let cores = slots.map_or(BEYOND_LIMIT, |slots| slots.max(1) as f32);
         let count = waiting().count() + table.backlog.count();
         let busy = || table.processes.values().filter(|process| process.is_busy());
+        let per_core = (count as f32 / busy().count().max(1) as f32).min(MOST_PER_CORE as f32);
+        // While cores come up faster than first turns, the queue has no need of home's, and should leave small.
+        let is_standing = self.front.is_some_and(|(_, since)| now >= since + PATIENCE);
+        let share = if is_standing { cores * per_core } else { 0.0 };
+        let at_once = if slots.is_some() { share.max(idle_cores) } else { cores };
         Terms {
             sites,
-            cores,
+            at_once: (at_once.ceil() as u32).max(1),
             slots,
-            length: ROUND.mul_f32(cores / count.max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
+            length: ROUND.mul_f32(cores.min(at_once) / count.max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
             taken_bytes: table
                 .processes
                 .values()
@@ -161,19 +163,16 @@ impl Turns {
             is_home_settled: busy().next().is_some()
                 && busy().all(|it| !it.is_home() || it.meter.has_stopped_growing()),
             is_home_idle: idle_cores >= 0.5,
-            may_all_set_up: count <= (SHORT_QUEUE * slots.unwrap_or(0)) as usize
-                && !is_wide(sites, slots)
-                && self.front.is_some_and(|(_, since)| now >= since + PATIENCE),
         }
     }
 
-    /// Returns how many are left that are neither asleep nor setting themselves up.
+    /// Returns how many are left that are neither asleep nor in step with a pool.
     fn end(&mut self, now: Duration, table: &mut Table, terms: &Terms, orders: &mut Vec<Order>) -> u32 {
         let births = table.processes.iter().filter(|(_, process)| process.turn.under_way.is_some());
         let with_memory: Vec<_> =
-            births.map(|(birth, it)| (*birth, terms.has_memory(it, table), terms.sets_up(it, table))).collect();
+            births.map(|(birth, it)| (*birth, terms.has_memory(it, table), terms.is_in_step(it, table))).collect();
         let mut awake = 0;
-        for (birth, has_memory, sets_up) in with_memory {
+        for (birth, has_memory, is_in_step) in with_memory {
             let Some(process) = table.processes.get_mut(&birth) else { continue };
             let (is_asleep, is_sampled) = (process.sleeps_in_turn(), process.turn.is_sampled());
             let is_cut_short =
@@ -182,8 +181,7 @@ impl Turns {
             let (cpu, bytes) =
                 (process.meter.cpu().saturating_sub(turn.cpu), process.turn.grown_bytes - turn.grown_bytes);
             if cpu >= terms.length || bytes >= STEP_BYTES {
-                process.turn.run_out(cpu);
-                let cpu = if sets_up { Duration::ZERO } else { cpu };
+                process.turn.run_out();
                 self.charge(now, terms, cpu, if process.turn.grows == Some(true) { bytes } else { 0 });
             } else if is_cut_short {
                 process.turn.under_way = None;
@@ -194,7 +192,7 @@ impl Turns {
                     orders.push(Order::Release(process.pid));
                 }
                 let is_silent = !is_sampled && process.turn.last.is_some_and(|began| now >= began + SILENCE);
-                awake += u32::from(!is_asleep && !is_silent && !sets_up);
+                awake += u32::from(!is_asleep && !is_silent && !is_in_step);
                 continue;
             }
             orders.push(Order::Hold(process.pid));
@@ -205,8 +203,10 @@ impl Turns {
     fn charge(&mut self, now: Duration, terms: &Terms, cpu: Duration, bytes: u64) {
         let cpu = cpu.min(LONGEST_REST);
         self.extra = 0;
-        self.rests_until =
-            (self.rests_until.max(now.saturating_sub(cpu)) + cpu.div_f32(terms.cores)).min(now + LONGEST_REST);
+        if terms.slots.is_none() {
+            self.rests_until =
+                (self.rests_until.max(now.saturating_sub(cpu)) + cpu.div_f32(BEYOND_LIMIT)).min(now + LONGEST_REST);
+        }
         if terms.is_moving {
             self.grows_after = self.grows_after.max(now) + Duration::from_secs_f32(bytes as f32 / BYTES_PER_SECOND);
         }
@@ -234,10 +234,9 @@ impl Terms<'_> {
             .collect()
     }
 
-    fn sets_up(&self, process: &Process, table: &Table) -> bool {
-        // `first_starts` decides for a heavy start, the first of which must show undisturbed where it ends.
-        let is_early = self.may_all_set_up && process.turn.cpu < SET_UP && !process.has_heavy_start(&table.kinds);
-        process.is_home() && (is_early || process.joined_pool.is_some()) && !self.is_paced(process, table)
+    /// See `pools`.
+    fn is_in_step(&self, process: &Process, table: &Table) -> bool {
+        process.joined_pool.is_some() && !self.is_paced(process, table)
     }
 
     /// A heavy start would be made at home in any case.
