@@ -108,3 +108,5 @@ The keeper now looks at the sender's mappings when it first sees the signal. If 
 **Still open:** the holder is a third process, or typed the key, or unmaps the semaphore at once, and has posted before the keeper sees the stop. That is a choice against hanging pools, and no proof.
 
 **Cost.** A SIGINT from a command that ends at once, or from another user, finds a worker at its lock more often.
+
+`tests/cases/ctrl-c-delays-survivor` shows what is still open: a take lasts 1.1 s beside SIGINT, and 0.2 s beside SIGUSR1.

@@ -69,3 +69,5 @@ Jobs with `--on` or `--shuffle`, and manual homes, hold nothing at home and have
 - Each job has its own allowance, so three that grow at once beside late keepers can still fill their home.
 - A process loses the brake when it runs a set-uid program, and a kernel without BPF or perf events has none. Samples then do what they did before.
 - The rules that make samples frequent (`HASTE_FOR_RESERVATIONS`, `OVERDRAWN_TICK`, `LOOKS_PER_FILL`) were kept for those gaps.
+
+`tests/cases/late-keepers` shows what is still open: three jobs fill their home while their keepers stand still.

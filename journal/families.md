@@ -53,3 +53,5 @@ A cold review then found three more. Each process kept its snapshot for life, so
 625 MB in six snapshots at home, and twice its children's memory on the host. Now only a family's latest is kept, for 30 s after its
 last use or while the family still has its pages; snapshots that serve one child become rarer; and a host drops a template that its bodies hardly share. And a feeder that was
 cut off from home alone went on sending signs of life, which froze a process between two healthy nodes for the whole cut.
+
+`tests/cases/hung-server-snapshot` shows what is still open: no fork leaves while the snapshot waits to close a file on a hung FUSE server.

@@ -32,3 +32,5 @@ Protocol: the new messages `ToHome::WantsRoom` and `ToHost::Room`.
 - **A host with a slow link** (`slow-neighbour`) had the whole budget for as long as its call took, and other hosts' large calls waited, with all that followed them on their links.
   Now a host has at most 64 MB, and a call that is slower than 400 Mbit/s, with a second's grace, moves to a spare budget. So on a slow network two calls of 64 MB or more can overlap.
   Two slow hosts together still made a third wait ([mended](two-slow-neighbours.md)).
+
+`tests/cases/moved-reads-fill-home` shows what is still open: the keeper holds what each moved read has got so far, until home is full.

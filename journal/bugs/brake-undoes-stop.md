@@ -26,3 +26,5 @@ Four things had to follow, all found by reading:
 
 **Costs.** A thread is left to the samples while it blocks signal 33. The keeper reads the kernel's types at the start of each job, and without them has no brake.
 On a busy machine, 30 runs of `roam run true` took 27 ms each, against 15 ms before.
+
+`tests/cases/brake-blocked` shows what is still open: workers that block signal 33 fill their home beside a late keeper.

@@ -18,3 +18,5 @@ Hiding the pause from home was rejected: the guest would stand still for as long
 
 ## Cost
 Runners know nothing of each other's unused grants, so together they can be promised more than there is. The cgroups' limits stay as the last daemon set them, so on a host with several jobs a guest is still sent away when it outgrows its job's part.
+
+`tests/cases/outgrown-part-without-daemon` shows what is still open: beside three small jobs the same guest is killed at home.

@@ -18,3 +18,5 @@ A host whose last renewal said so keeps the bodies for 16 hours, as under `--rec
 ## Cost, and what is left
 A shutdown or suspend of a machine with jobs takes 0.75 s longer. One that loses its power just then leaves frozen bodies for 16 hours.
 A suspend that nobody announces is as before. So is one with home's TCP window closed, since Linux gives up its probes after some twelve minutes.
+
+`tests/cases/unannounced-suspend` shows what is still open: a suspend of an hour that nobody announces costs the guest.

@@ -21,3 +21,5 @@ None for a process that could have arrived.
 
 ## What is left
 One that would fit an empty home still comes in the end, although other programs have that memory. [Needless returns](needless-return-kills.md) still end their process, now with a reason.
+
+`tests/cases/return-beside-other-programs` shows what is still open: a guest comes within seconds to a home that another user's program has filled.

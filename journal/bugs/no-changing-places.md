@@ -26,3 +26,5 @@ SIGTERM ended it at once. With `--recover` and a second thread, it outlived a cr
 ## On cgroup v2
 In an emulated machine, at half the sizes, the guest was lost, with cgroup v1 too. A write of half the size is carried and does not bring the process home, and [the runner's copies of it filled the host](big-call-kills.md).
 With that mended, the two change places on cgroup v2 as they do on v1, and the case passed its one run.
+
+`tests/cases/pinned-sibling-fills-home` shows what is still open: the call waits for as long as a pinned sibling computes.

@@ -19,3 +19,5 @@ One exchange with the daemon, for a process of over 16 MB. The last sixteenth of
 
 ## What is left
 Returns that end a replay, that `--shuffle` orders or that another process forces still do not ask.
+
+`tests/cases/shuffled-return-kills` shows what is still open: a return that `--shuffle` orders overfills home.

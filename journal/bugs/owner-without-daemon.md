@@ -17,3 +17,5 @@ Twenty looks a second for each runner, while there is no daemon. It does not for
 
 ## Test
 `tests/cases/owner-without-daemon`.
+
+`tests/cases/quick-owner-without-daemon` shows what is still open: an owner fills the host within those 2 s, at a pace that a daemon copes with.

@@ -86,3 +86,5 @@ From the code, a fatal signal could wait with a thread that is parked until its 
 ## On cgroup v2
 In an emulated machine, at half the sizes, the guest of `recall-fills-home` had not made its 5,000 accesses to shared memory in time. That is the emulator: they go on steadily, at 33 ms each with cgroup v2 and 31 ms with v1.
 With 600 accesses, the case passed its one run on each. With all 5,000, the other guest's minute of waiting ran out, and it came home to a kill, as is said above.
+
+`tests/cases/slow/second-job-kills-later` shows what is still open: the kill after that minute.

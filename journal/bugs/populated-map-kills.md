@@ -20,3 +20,5 @@ Such an `mmap` is never deferred. Such an `mprotect` takes a trip to the keeper,
 
 ## Test
 `tests/cases/populated-map-kills`, and `populated-map-replayed` for a large copy and a replay.
+
+`tests/cases/moved-in-populate` shows what is still open: a move between hosts ends such a guest.

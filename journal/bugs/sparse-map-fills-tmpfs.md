@@ -18,3 +18,5 @@ No host gets a copy of a file that has holes on a tmpfs that is short of room, s
 
 ## Cost
 A process that maps such a file privately stays at home. On a roomy tmpfs the holes are still filled, and one that fills up later can still cost a return.
+
+`tests/cases/sparse-map-takes-room` shows what is still open: a file takes 32 MB, where natively it takes 4 kB.

@@ -1,12 +1,13 @@
-// late-keeper: three workers reserve 500 MB each, say so, and fill them with huge pages once they have read a byte.
-// Exits 0 if all end well, and their parent has seen none of them stop.
+// late-keeper COUNT [SIGNAL]: so many workers reserve 500 MB each, say so, and fill them with huge pages once they have read a byte.
+// Exits 0 if all end well, and their parent has seen none of them stop. They block the signal, even if the C library would not.
 #include <stdio.h>
-#include <string.h>
+#include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { WORKERS = 3, BYTES = 500 << 20, PAGE = 4096 };
+enum { BYTES = 500 << 20, PAGE = 4096 };
 
 static int work(void) {
     volatile char *memory = mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -18,9 +19,10 @@ static int work(void) {
     return sleep(1);
 }
 
-int main(void) {
+int main(int count, char **words) {
     int failed = 0, status;
-    for (int left = WORKERS; left > 0; left--)
+    if (count > 2 && syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){1L << (atoi(words[2]) - 1)}, NULL, sizeof(long))) return 2;
+    for (int left = atoi(words[1]); left > 0; left--)
         if (fork() == 0) _exit(work());
     while (waitpid(-1, &status, WUNTRACED | WCONTINUED) > 0) failed |= status != 0;
     return failed;
