@@ -10,5 +10,11 @@ It failed 3 runs of 3. The same program is right without roam, and under roam at
 ## Cause
 By reading: `advise` (`image/src/memory.rs`) locks the new mapping with `MLOCK_ONFAULT`, so a page that the move does not write is never faulted in.
 
-## State
-Open. `tests/cases/locked-zeros-not-resident` shows it, and is expected to fail.
+## Fix
+Once its pages have come, anonymous memory is locked again without that flag, unless the program had asked for it. The image now tells which.
+
+## Cost
+Such pages take memory on the host, as they do at home.
+
+## Test
+`tests/cases/locked-zeros-not-resident`.

@@ -15,7 +15,7 @@ use roam_stub::layout::ZONE;
 use crate::script::Script;
 
 /// How a trait shows in `VmFlags`, and the `mmap` flag or the advice that brings it back.
-const TRAITS: [(Trait, &str, i32, i32); 11] = [
+const TRAITS: [(Trait, &str, i32, i32); 12] = [
     (Trait::GrowsDown, "gd", libc::MAP_GROWSDOWN, 0),
     (Trait::NoReserve, "nr", libc::MAP_NORESERVE, 0),
     (Trait::DontFork, "dc", 0, libc::MADV_DONTFORK),
@@ -25,6 +25,7 @@ const TRAITS: [(Trait, &str, i32, i32); 11] = [
     (Trait::HugePages, "hg", 0, libc::MADV_HUGEPAGE),
     (Trait::NoHugePages, "nh", 0, libc::MADV_NOHUGEPAGE),
     (Trait::Locked, "lo", 0, 0),
+    (Trait::LockedOnFault, "lf", 0, 0),
     (Trait::Random, "rr", 0, libc::MADV_RANDOM),
     (Trait::Sequential, "sr", 0, libc::MADV_SEQUENTIAL),
 ];
@@ -148,6 +149,17 @@ pub fn refresh(script: &mut Script, mapping: &Mapping) {
     let [start, len] = span(&mapping.range);
     script.call(libc::SYS_mprotect, &[start, len, mapping.protection as u64]);
     advise(script, mapping);
+}
+
+/// For a process that has all its pages. Those of zeros do not travel, but locked ones have to be resident.
+pub fn fill_locked(script: &mut Script, image: &Image) {
+    for Mapping { range, backing, traits, .. } in &image.mappings {
+        if *backing == Backing::Anonymous && traits.contains(&Trait::Locked) && !traits.contains(&Trait::LockedOnFault)
+        {
+            // It fails for memory that cannot be touched.
+            script.attempt(libc::SYS_mlock2, &span(range));
+        }
+    }
 }
 
 /// For a deputy's mapping of a file or of shared memory, whose body can take this advice back unseen. `refresh` gives what is left of it again.

@@ -136,6 +136,8 @@ pub enum Trait {
     Locked,
     Random,
     Sequential,
+    /// Beside `Locked`: its pages need not be resident until they are touched.
+    LockedOnFault,
 }
 
 /// The kernel's own pages in a process. They stay as they are in the deputy, and a body gets stand-ins.

@@ -383,6 +383,7 @@ impl Process {
                 self.past_moves.timer_delays = Delays::of(&image.state.cpu_timers);
                 process::restore(&mut script, &image.state);
                 guard_regions::restore(&mut script, image);
+                memory::fill_locked(&mut script, image);
             }
             self.note_lack_of_empty_stack(captured, &mut script)?;
             let thread = self.thread(captured.tid)?;

@@ -197,6 +197,7 @@ impl Body {
         self.cpu_timers = Timers::new(std::mem::take(&mut state.cpu_timers));
         process::restore(&mut script, &state);
         guard_regions::restore(&mut script, image);
+        memory::fill_locked(&mut script, image);
         self.allocations = Allocations::watch(&mut script, &limits, &image.state);
         if image.threads.len() > 1 {
             self.allocations.show_breaks(&mut script);
