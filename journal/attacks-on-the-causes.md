@@ -63,3 +63,5 @@ All ran under automatic placement. The columns give the other ways.
 - Three more runs passed their limits while sharing cores with others, and ended rightly in a lab with fewer jobs.
 
 Not tried: OpenMP in C, file servers, cgroup v2, and outages with later images.
+
+What is still open shows in `tests/programs/regressions/second-signal-dropped.c`, which is expected to fail.

@@ -59,3 +59,5 @@ It was not built, since the keeper would have to follow each signalfd through `d
 
 **The FUSE server: it holds for a `close`, an exit and an exec**, which only the thread can make. A read or a write could be made by an untraced thread of the keeper's, as is done for a pipe whose descriptor has been closed.
 That would stop each such call, and show the server another PID. For those it is a choice.
+
+What is still open shows in `tests/cases/sigcont-in-close`, which is expected to fail.

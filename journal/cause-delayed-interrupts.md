@@ -110,3 +110,5 @@ The keeper now looks at the sender's mappings when it first sees the signal. If 
 **Cost.** A SIGINT from a command that ends at once, or from another user, finds a worker at its lock more often.
 
 `tests/cases/ctrl-c-delays-survivor` shows what is still open: a take lasts 1.1 s beside SIGINT, and 0.2 s beside SIGUSR1.
+
+What is still open shows in `tests/cases/ctrl-c-from-past-holder`, which is expected to fail.

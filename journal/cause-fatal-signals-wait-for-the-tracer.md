@@ -48,3 +48,5 @@ At a terminal the cost is larger than it sounds: Ctrl-Z waits too, so the `kill 
 **`killed-but-stores`: it holds for a tracer, but step 3 is too strong.** A BPF program on the tracepoint `signal_generate` runs inside the sender's `kill`, and since Linux 6.13 `bpf_send_signal_task` lets it signal each thread of the target.
 This kernel has both, and the keeper already loads BPF programs. Such a program would run for every signal on the machine, and would have to judge from the kernel's own structures that the signal is fatal. It was not tried.
 So there is no cure on Debian 12's or Debian 13's kernel, and there may be one on later ones.
+
+What is still open shows in `tests/cases/hung-child-stat`, which is expected to fail.

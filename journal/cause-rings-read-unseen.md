@@ -37,3 +37,5 @@ into an empty one that carries the result. The kernel posts that, and the reques
 |---|---|
 | a polled ring; a read that is linked behind another request | no stop precedes the result, as argued above |
 | a descriptor that the ring itself opened; a signalfd; registered files, buffers or rings; a read with flags; Linux before 6.10 | not built, and not impossible |
+
+What is still open shows in `tests/programs/regressions/flagged-ring-time.c`, which is expected to fail.

@@ -26,3 +26,5 @@ A native run, without roam: a program that forks until `RLIMIT_NPROC` of 20 refu
 
 So the outsider's EAGAIN is an ordinary one. But that is a run beside another job: beside this job, natively, it would have had 17. **The answer is not native, and is a stated limit.**
 No exact cure was found. Linux charges a thread to its real user and to its process's cgroup, and a deputy has no right to change the first. Doing without the thread brings back [a hang after a loss](bugs/hung-server-loss.md), which is far likelier than a user's last task.
+
+What is still open shows in `tests/cases/spare-refuses-outsider`, which is expected to fail.

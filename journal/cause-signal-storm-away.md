@@ -21,3 +21,5 @@ Such a guest sees fewer ticks: about two for each call, or for each 20 ms. That 
 
 ## What is left
 A process that makes a call which works only at home still comes there regardless of its size, as it has no other way to go on.
+
+What is still open shows in `tests/cases/large-guest-loses-ticks`, which is expected to fail.

@@ -42,3 +42,5 @@ A process with `EPOLLEXCLUSIVE` in one of its sets stays at home. It is a server
 keeps it there. POSIX semaphores, which Python uses, are not touched.
 
 **What is left.** A deputy still waits on a set that another process has made exclusive, or has sent to it, after it left. The stop for a new filter interrupts such waits as any other.
+
+What is still open shows in `tests/cases/exclusive-in-move`, which is expected to fail.

@@ -79,3 +79,5 @@ On a host such a child wears a filter that shows its `sigaltstack`, and comes ho
 **Cost.** One filter for each vfork away whose parent has zeros, as under `awk`, `uv` or `cargo`. It was not timed. Other processes pay nothing.
 
 **Left, by reading:** if such a child has put on a seccomp filter of its own, or its parent had one, the keeper makes no call in it, and its new program gets `SS_DISABLE`.
+
+What is still open shows in `tests/programs/regressions/filtered-vfork-stack.c`, which is expected to fail.

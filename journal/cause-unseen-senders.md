@@ -36,3 +36,5 @@ It also notes the process. The keeper looks that up before it lets a parked thre
 - `bpf_send_signal_task` came with Linux 6.13. On older kernels [the argument](cause-fatal-signals-wait-for-the-tracer.md#why-no-more-can-be-done) stands, and the names are still right. Without BPF or BTF neither is cured.
 - By reading, the kernel refuses that signal if the first thread has already exited, and the program misses one that comes while the keeper has blocked all signals in every thread, to put them back into their calls.
 - A signal for a thread that is taken unseen, as by a signalfd, leaves that thread owed one. It then gets the next such signal for the process. A `sigqueue` with the ID of a thread that is in a stop goes to the first.
+
+What is still open shows in `tests/programs/regressions/queued-for-stopped-thread.c`, which is expected to fail.

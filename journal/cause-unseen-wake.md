@@ -19,3 +19,5 @@ A replay with several threads reads one small file for each 5 ms. One that diffe
 
 ## What is left
 Work that is done during a race is still slowed with it, as on a slower machine. Only a count of each thread's instructions could be exact there, and hosts cannot be relied on to have one.
+
+What is still open shows in `tests/cases/replay-samples-in-race`, which is expected to fail.

@@ -55,8 +55,6 @@ That was not all. In runs of 80 rounds on two cores a child survived in 6 of 67 
 the signal with which any thread of that process was last resumed, and then none survived in 228 runs. Which race that closed is not known. No stray was adopted in those runs.
 
 ## Why the early pidfd stays
-By reading; the race has not been seen to happen.
-
 Linux makes a pidfd readable when the process becomes a zombie, traced or not, and lets only the tracer reap a traced one. So the two agree only if the tracer has let go before. It can do that only in a stop, and a thread with SIGKILL pending enters none.
 It cannot let go early either: without a tracer, each call that the filters show fails. And no request resumes a thread only if it is still in the stop that was seen.
 So the moment cannot be removed, and can only be hidden from a waiter, by stopping its wait until the keeper has reaped.
@@ -67,3 +65,5 @@ So the moment cannot be removed, and can only be hidden from a waiter, by stoppi
 
 **Second reading**, with nothing built. For a parent outside the job it holds. Two more ways were looked for. A tracing thread that ends lets its tracees go without a stop, but it cannot know of the kill before the zombie is there.
 And a first process that is only a stand-in for the program would not have its PID. For a parent inside, it is open, as is said.
+
+What is still open shows in `tests/cases/early-pidfd-of-first` and `tests/cases/early-pidfd-in-job`, which are expected to fail.

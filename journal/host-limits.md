@@ -44,3 +44,5 @@ faults for good.
 
 The lab's nodes share one kernel. The tests give a daemon hard limits, and cover a node's `overcommit_memory` with a file. Strict overcommit, a lower
 `max_map_count` and machines of different sizes take the same paths, but have not been tried for real, and the cost has not been measured.
+
+What is still open shows in `tests/cases/fewer-mappings-away`, which is expected to fail.

@@ -21,3 +21,5 @@ The stack is still used for what the kernel has to write to, in a resumed `recvm
 
 ## Attacks
 The change was read by a second engineer, without a finding. No other program was written against it.
+
+What is still open shows in `tests/programs/regressions/borrowed-by-many.c`, which is expected to fail.

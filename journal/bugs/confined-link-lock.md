@@ -19,3 +19,5 @@ None.
 
 ## What was rejected, and what is left
 A call is still left to the kernel if its folder is missing, or it renames what is not a link. If that changes in the same instant, it gets EACCES.
+
+What is still open shows in `tests/cases/link-in-renamed-folder`, which is expected to fail.

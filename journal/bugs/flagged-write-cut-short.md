@@ -7,3 +7,5 @@
 **Fix.** Flags for syncing, polling and appending mean nothing to a pipe, a socket or a terminal, so there the call has one. It costs nothing. With other flags, or to a FUSE file, such a write still returns its short count.
 
 **Test.** `tests/cases/flagged-write-cut-short`.
+
+What is still open shows in `tests/cases/flagged-write-to-server`, which is expected to fail.

@@ -21,3 +21,5 @@ By reading, a move or a hold can still interrupt that close if a thread other th
 
 ## Attacks
 Under a SIGWINCH every 10 ms, execs by a fork, a second thread and a child of `vfork` each had their file stored: at home, away, with `--recover`, and with `--shuffle 0` and `50`. At a224000 it was lost in all five. No second reader has tried this fix.
+
+What is still open shows in `tests/cases/interrupted-on-late-mount`, which is expected to fail.

@@ -14,3 +14,5 @@ For any other sender the child gets the signal before it runs, as it did before 
 **Not built.** The exact fix would undo the birth, but that needs a parent to reap the child, and the parent may be dead already. A SIGKILL inside the sender's call would fail the fork, but give the parent the wrong status.
 
 **Test.** `tests/cases/late-child-survives`.
+
+What is still open shows in `tests/programs/regressions/queued-signal-kills-child.c`, which is expected to fail.

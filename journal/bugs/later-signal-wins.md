@@ -14,3 +14,5 @@ We did not make the first `kill` wait, as it does for a process with threads, si
 **Cost.** A `kill` with SIGKILL or SIGSTOP now stops for the keeper too.
 
 **What is left.** Signals from outside the job, or by other calls, are not held back.
+
+What is still open shows in `tests/programs/regressions/later-queued-signal-wins.c`, which is expected to fail.

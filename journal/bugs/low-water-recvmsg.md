@@ -7,3 +7,5 @@ Found by a model that was mending its kind of bug; [low-water-cut-short](low-wat
 **What is left.** One with a control buffer still returns the shorter count, since a `read` would drop what comes for that, and Linux has overwritten the buffer's length.
 
 **Test.** `tests/cases/low-water-recvmsg`.
+
+What is still open shows in `tests/programs/regressions/low-water-with-control.c`, which is expected to fail.

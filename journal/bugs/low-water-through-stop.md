@@ -8,6 +8,8 @@
 
 **Fix.** A stop also ends a read that has some bytes and waits for more, with those bytes (`Interrupted::ends_at_stop`). That covers a low-water mark, `MSG_WAITALL` and a terminal's `VMIN`. It costs one more look at the socket when such a call is interrupted.
 
-**What is left.** By reading, a partly done write to a pipe or a socket goes on after a stop, as it always has. That was not tried.
+**What is left.** A partly done write to a pipe or a socket goes on after a stop, as it always has.
 
 **Test.** `tests/cases/low-water-through-stop`.
+
+What is still open shows in `tests/programs/regressions/write-through-stop.c`, which is expected to fail.

@@ -15,3 +15,5 @@ The first form of that asked which CPUs are online, and the test failed in `make
 **Not built.** Hiding the files of the further CPUs would take a stop at every `stat` and listing. Giving them a shown CPU's text would leave a CPU out of its own siblings.
 
 **Test.** `tests/cases/topology-not-copied`.
+
+What is still open shows in `tests/cases/more-cores-than-cpus`, which is expected to fail.

@@ -8,6 +8,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#ifndef UNMAPS
+#define UNMAPS 0
+#endif
+
 static volatile sig_atomic_t is_handled;
 
 static void note(int number) { is_handled = 1; }
@@ -20,7 +24,7 @@ static int send_under_lock(sem_t *lock, char **command) {
     if (close(line[1]) || read(line[0], &(char){0}, 1) != 1 || sem_wait(lock) || usleep(200000) || write(line[0], ".", 1) != 1) return 2;
     // Away, the answer to its read is now on the wire, and its request for the lock comes after the signal.
     usleep(5000);
-    return kill(job, SIGINT) || sem_post(lock) || wait(NULL) != job || sem_unlink("/lock");
+    return kill(job, SIGINT) || sem_post(lock) || (UNMAPS && sem_close(lock)) || wait(NULL) != job || sem_unlink("/lock");
 }
 
 int main(int count, char **words) {

@@ -1,5 +1,6 @@
 // With FUSE's options, a server that gives a read or a close up if its caller is interrupted. With "exec" or "read", a program that
 // meets that in this way, under ignored signals. With "exit", one whose children leave the close to their exits.
+// With "continued", one whose child closes under SIGCONTs.
 #define FUSE_USE_VERSION 31
 #include "rain.h"
 #include <errno.h>
@@ -68,6 +69,15 @@ static int close_by_exit(void) {
     return !is_stored || missed;
 }
 
+static int close_under_sigcont(void) {
+    pid_t child = fork();
+    if (child == 0) _exit(close(open("mounted/written", O_WRONLY)) != 0);
+    int status;
+    while (waitpid(child, &status, WNOHANG) == 0) kill(child, SIGCONT), usleep(20000);
+    printf("the close %s\n", status ? "failed" : "succeeded");
+    return status != 0;
+}
+
 static int read_beside_thread(void) {
     int file = open("mounted/file", O_RDONLY), failed = 0;
     start_rain(1000, 5000);
@@ -78,6 +88,7 @@ static int read_beside_thread(void) {
 }
 
 int main(int argc, char **argv) {
+    if (argc == 2 && strcmp(argv[1], "continued") == 0) return close_under_sigcont();
     if (argc == 2 && strcmp(argv[1], "exit") == 0) return close_by_exit();
     if (argc == 2) return strcmp(argv[1], "exec") == 0 ? close_by_exec() : read_beside_thread();
     return fuse_main(argc, argv, (&(struct fuse_operations){.getattr = describe, .open = open_file, .read = give, .flush = store}), NULL);

@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/msg.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -19,6 +20,7 @@
 #define LINGER_SECONDS 6
 
 static int partners_end;
+static pid_t waiter;
 static struct {
     long type;
     char text[8];
@@ -93,6 +95,16 @@ static int linger(void) {
     return took < LINGER_SECONDS - 1;
 }
 
+static int await_no_event(void) {
+    int is_cut = epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 6000) < 0;
+    puts(is_cut ? "a stop ended epoll_wait" : "epoll_wait went on after a stop");
+    return !is_cut;
+}
+
+static int stop_and_continue(void) {
+    return kill(waiter, SIGSTOP) || waitid(P_PID, waiter, &(siginfo_t){0}, WSTOPPED | WEXITED | WNOWAIT) || kill(waiter, SIGCONT);
+}
+
 static int do_nothing(void) { return 0; }
 
 static const struct kind {
@@ -103,6 +115,7 @@ static const struct kind {
     {"fifo-reader", SYS_open, read_fifo, write_and_remove},
     {"message", SYS_msgrcv, receive, send_and_remove},
     {"record", SYS_recvfrom, read_record, send_half_record},
+    {"stop", SYS_epoll_wait, await_no_event, stop_and_continue},
     {"linger", SYS_close, linger, do_nothing},
 };
 
@@ -139,7 +152,7 @@ int main(int count, char **words) {
     need(!socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends));
     partners_end = ends[1];
     need(!send_half_record());
-    pid_t waiter = fork();
+    waiter = fork();
     if (waiter == 0) {
         dup2(ends[0], WAITERS_END);
         need(!execlp("roam", "roam", "run", words[0], words[1], "--waiter", NULL));

@@ -4,6 +4,7 @@
 //   sample   samples until an alarm, for a second
 //   race     says after half a second whether a worker is done. That needs half as long, but is not done while `is_slowed`
 //   hidden   the same, but says so only after the worker has ended
+//   both     samples, and then says whether such a worker is done
 //   idler    starts a thread that waits for good
 //   early    starts the worker of the next race, which waits for that
 #include <pthread.h>
@@ -14,7 +15,7 @@
 #include <string.h>
 #include <unistd.h>
 
-static volatile char is_over, is_slowed, is_done;
+static volatile char is_over, is_slowed, is_done, is_judged;
 static volatile uint64_t result;
 static uint64_t native;
 static pthread_t worker;
@@ -38,22 +39,25 @@ static uint64_t sample_for_a_second(void) {
 static void *work(void *unused) {
     while (sem_wait(&start)) continue;
     sample(native / 4);
-    while (is_slowed && !is_over) continue;
+    while (is_slowed && !is_judged) continue;
     is_done = 1;
     return NULL;
 }
 
-static void race(int is_hidden) {
-    is_over = is_done = 0;
+static uint64_t doze(void) { return usleep(500000); }
+
+static uint64_t race(int is_hidden, uint64_t (*meanwhile)(void)) {
+    is_over = is_done = is_judged = 0;
     sem_post(&start);
     if (!worker) pthread_create(&worker, NULL, work, NULL);
-    usleep(500000);
+    uint64_t samples = meanwhile();
     int was_done = is_done;
     if (!is_hidden) printf("done: %d\n", was_done);
-    is_over = 1;
+    is_over = is_judged = 1;
     pthread_join(worker, NULL);
     worker = 0;
     if (is_hidden) printf("done: %d\n", was_done);
+    return samples;
 }
 
 static void *idle(void *unused) {
@@ -75,7 +79,8 @@ int main(int count, char **arguments) {
     for (int at = 1; at < count; at++) {
         if (!strcmp(arguments[at], "idler")) pthread_create(&(pthread_t){0}, NULL, idle, NULL);
         else if (!strcmp(arguments[at], "early")) pthread_create(&worker, NULL, work, NULL);
-        else if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"));
+        else if (!strcmp(arguments[at], "both")) samples = race(0, sample_for_a_second);
+        else if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"), doze);
         else samples = sample_for_a_second();
     }
     puts("ready");

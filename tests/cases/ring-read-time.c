@@ -13,6 +13,9 @@
 #ifndef POLLED
 #define POLLED 0
 #endif
+#ifndef READ_FLAGS
+#define READ_FLAGS 0
+#endif
 
 int main(void) {
     char text[1024], path[64];
@@ -28,6 +31,7 @@ int main(void) {
     char *queues = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
     struct io_uring_sqe *request = mmap(NULL, sizeof read, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
     *request = read;
+    request->rw_flags = READ_FLAGS;
     for (unsigned round = 0; round < 3; round++) {
         long user = 0, system = 0;
         for (int call = 0; round > 0 && call < 5000; call++) getppid();

@@ -4,9 +4,13 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#ifndef LIMIT
+#define LIMIT 12
+#endif
+
 int main(void) {
     int ends[2], children = 0;
-    if (pipe(ends) || setrlimit(RLIMIT_NPROC, &(struct rlimit){12, 12}))
+    if (pipe(ends) || setrlimit(RLIMIT_NPROC, &(struct rlimit){LIMIT, LIMIT}))
         return 2;
     for (pid_t child; children < 100 && (child = fork()) >= 0; children++)
         if (child == 0) {

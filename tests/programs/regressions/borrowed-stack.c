@@ -11,26 +11,32 @@
 #include <time.h>
 #include <unistd.h>
 
-static char below[4096] __attribute__((aligned(16)));
+#ifndef SLEEPERS
+#define SLEEPERS 1
+#define WAKER SIGWINCH
+#endif
 
-static void *sleep_long(void *unused) {
+static char below[SLEEPERS][4096] __attribute__((aligned(16)));
+
+static void *sleep_long(void *top) {
     long number = SYS_nanosleep;
     __asm__ volatile("mov %%rsp, %%r12; mov %[top], %%rsp; syscall; mov %%r12, %%rsp"
                      : "+a"(number)
-                     : "D"(&(struct timespec){1000, 0}), "S"(0L), [top] "b"(below + sizeof below)
+                     : "D"(&(struct timespec){1000, 0}), "S"(0L), [top] "b"(top)
                      : "rcx", "r11", "r12", "memory");
     return NULL;
 }
 
 int main(void) {
-    pthread_t sleeper;
+    pthread_t sleepers[SLEEPERS];
     memset(below, 'x', sizeof below);
-    if (pthread_create(&sleeper, NULL, sleep_long, NULL)) return 2;
+    for (int at = 0; at < SLEEPERS; at++)
+        if (pthread_create(&sleepers[at], NULL, sleep_long, below + at + 1)) return 2;
     usleep(200000);
-    pthread_kill(sleeper, SIGWINCH);
+    for (int at = 0; at < SLEEPERS; at++) pthread_kill(sleepers[at], WAKER);
     usleep(200000);
     int changed = 0;
-    for (size_t index = 0; index < sizeof below; index++) changed += below[index] != 'x';
+    for (size_t index = 0; index < sizeof below; index++) changed += ((char *)below)[index] != 'x';
     printf("%d bytes below the sleeper's stack have changed\n", changed);
     return changed != 0;
 }
