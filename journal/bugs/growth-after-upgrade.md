@@ -1,6 +1,6 @@
 # A guest that grows after a restart into another protocol hangs or is killed
 
-Found by a model testing the operator's tools, at 8b984cf8. Still open; no fix has been tried.
+Found by a model testing the operator's tools, at 8b984cf8.
 
 ## How it shows
 The new package is installed and daemons are restarted, which the manual offers as the way to hurry an upgrade. A guest then grows to 800 MB on an idle host of 2 GB.
@@ -19,5 +19,8 @@ By reading: `serve_foreigner` (`daemon/src/upgrade.rs`) keeps the line of an old
 The guest is paused and must leave. An orphaned keeper does not bring it home, probably because its requests for room go unanswered too.
 The host's half is that of `growth-beside-hung-daemon`, but needs no fault and never ends. `watch_owners_memory` depends on `is_away()` as well.
 
+## Fix
+That of [growth-beside-hung-daemon](growth-beside-hung-daemon.md): a runner whose questions go unanswered grants memory by itself. A runner of b1890f55 does not.
+
 ## Test
-`tests/cases/growth-after-upgrade`, which is expected to fail. It failed 3 of 3 runs, as did its form with `SMALL_HOME=1`. Both pass with `CONTROL=1`.
+`tests/cases/growth-after-upgrade`. Before the fix it failed 3 of 3 runs, as did its form with `SMALL_HOME=1`. Both pass with `CONTROL=1`.

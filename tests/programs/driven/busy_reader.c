@@ -1,7 +1,9 @@
-// Two children compute for ever, with a read of the file `records` after every 20 µs or so. After a SIGUSR1, one only reads.
+// `busy_reader MICROSECONDS`: two children compute for ever, and read the file `records` about so often. After a SIGUSR1, one only reads.
 #include "records.h"
 
-int main(void) {
+int main(int argc, char **argv) {
+    EQ(argc, 2);
+    int steps = 400 * atoi(argv[1]);
     write_records();
     handle(SIGUSR1, count_signal, SA_RESTART);
     for (int child = 0; child < 2; child++)
@@ -10,7 +12,7 @@ int main(void) {
             for (uint64_t state = 0;; OK(lseek(fd, 0, SEEK_SET)))
                 for (long number = 0; number < RECORDS; number++) {
                     EQ(next_record(fd), number);
-                    for (int i = 0; i < (handled ? 0 : 8000); i++) {
+                    for (int i = 0; i < (handled ? 0 : steps); i++) {
                         state ^= next_random(&state);
                         __asm__ volatile("" : "+r"(state));
                     }

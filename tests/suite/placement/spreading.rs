@@ -146,10 +146,19 @@ fn a_guest_whose_home_died_on_its_way_in_keeps_no_work_from_an_idle_core() {
 
 #[test]
 fn a_reader_of_a_lent_file_leaves_if_it_computes_and_comes_home_if_it_only_reads() {
+    reader_leaves_and_comes_home("", 200);
+}
+
+#[test]
+fn so_does_one_that_reads_ten_times_as_often_if_its_library_is_patched() {
+    reader_leaves_and_comes_home("--patch-libc", 20);
+}
+
+fn reader_leaves_and_comes_home(options: &str, microseconds: u32) {
     let lab = Lab::builder(2).automatic().up();
     let home = lab.node(0);
     home.install(&program("busy_reader"));
-    let _job = home.run("--patch-libc", "busy_reader");
+    let _job = home.run(options, &format!("busy_reader {microseconds}"));
     wait_until("one to compute away", PATIENCE, || total(home, "calls_local") > 50_000.0);
     home.shell(&format!("kill -USR1 {}", home.ps().iter().map(|row| format!("{} ", row["pid"])).collect::<String>()))
         .ok();
