@@ -47,7 +47,7 @@ A wait cannot do with fewer stops. A filter cannot be taken off, which makes one
 `make check-promises` [still fails](../long-checks.md) on six cores, with 4 late losses in 3,167 where it had 10. They were late by up to 1.5 s from the fault's start, where it was 3.1 s.
 Each of the three parents was away, had five to ten ended children before it, and took 0.15 to 0.7 s for each, which is several round trips between starved nodes. One came home meanwhile, and reaped its next six in 10 ms.
 So bringing such a parent home at once is the likeliest cure. It has not been tried.
-`tests/cases/slow-reaper` is expected to fail: beside 200 programs at home, a parent that is away takes 13 s or more to see 160 lost children. There it is the deputy that waits for a core, since it is lent nothing.
+`tests/cases/slow-reaper` was expected to fail until ab1195a1: beside 200 programs at home, a parent that is away takes 13 s or more to see 160 lost children. There it is the deputy that waits for a core, since it is lent nothing.
 
 ## Test
 `tests/cases/starved-keeper`. Beside eight jobs whose files are being hashed, a parent had not seen its 100 lost children after 14 s. Now it takes 7 s, as without them.

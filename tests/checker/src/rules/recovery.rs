@@ -55,16 +55,26 @@ pub fn was_under_way(history: &History, process: &Process, from: Time, to: Time)
 }
 
 /// Whether its body may sit out this pause or cut. The process must be listed as recovering in time, and the fault must be
-/// part of an outage: by then, home has been parted from three nodes, or from both of two.
+/// part of an outage by then.
 pub fn may_rejoin(history: &History, process: &Process, blow: &Blow) -> bool {
     let home = process.lane.home.node;
     let deadline = history.deadline(home, blow.struck, LIMIT_SECONDS);
     let concurrent = || history.blows().filter(|other| other.begun < deadline && blow.begun < other.mended);
     let nodes = BTreeSet::from_iter(history.record.scans.keys().map(|boot| boot.node).filter(|node| *node != home));
-    let parted = nodes.iter().filter(|node| concurrent().any(|other| other.fault.separates(home, **node))).count();
+    let is_parted = |node| concurrent().any(|other| other.fault.separates(home, node));
+    let job = history.processes.values().filter(|other| std::ptr::eq(other.lane, process.lane));
+    let lasting = job.flat_map(Process::bodies).filter(|it| it.was_there_before(blow.struck) && it.gone > deadline);
+    let is_sound = |node: &_| nodes.contains(node) && !is_parted(*node);
+    let sound_hosts = BTreeSet::from_iter(lasting.map(|body| body.boot.node).filter(is_sound)).len();
+    let parted = nodes.iter().filter(|node| is_parted(**node)).count();
     history.record.run.recover
         && was_listed(history, process, blow.struck, deadline)
-        && parted >= nodes.len().clamp(2, 3)
+        && is_outage(parted, nodes.len(), sound_hosts, blow.mending - deadline)
+}
+
+/// By the table in recovery.md. Any of the `parted` nodes may have been one of the job's hosts.
+pub(super) fn is_outage(parted: usize, other_nodes: usize, sound_hosts: usize, waited_seconds: Time) -> bool {
+    parted >= other_nodes.max(2) || parted >= sound_hosts.max(3) && waited_seconds <= 90.0
 }
 
 /// Whether a loss that was seen at `seen` came at the end of a replay: the last listing that had the process alive

@@ -53,6 +53,13 @@ fn a_body_may_sit_out_an_outage_if_its_process_is_listed_as_recovering_in_time()
     cut().breaks(&[LossSeenInTime]);
 }
 
+#[test]
+fn a_cut_from_some_nodes_is_an_outage_only_if_it_takes_half_the_hosts_and_is_short() {
+    use crate::rules::recovery::is_outage;
+    assert!(is_outage(9, 9, 0, 600.0) && is_outage(3, 9, 3, 80.0));
+    assert!(!is_outage(3, 9, 4, 20.0) && !is_outage(3, 9, 3, 100.0) && !is_outage(2, 9, 0, 20.0));
+}
+
 /// The process writes for the last time at 20 s, computes on n1 from scan 21 to scan 25, and is lost at 26 s.
 #[test]
 fn a_crash_elsewhere_does_not_excuse_the_loss_of_a_body_that_ran_through_it() {
