@@ -8,8 +8,8 @@ Three seconds after `roam drain`, a guest that had not left began to fork. Its c
 ## Cause
 A drain makes the ledger refuse reservations and grant no cores, but a fork that is born away needs neither.
 
-## Fix
-Home turns a fork on a drained host into a return, and the fork is made there. A parent for which home has no room still forks where it is: to wait for room could hang the job.
+## An attempt that was undone
+Home turned a fork on a drained host into a return, if it had room for the parent. A model trying to break that found that under `--on` the children then filled home, and were killed. That is worse than the bug.
 
 ## Test
-`tests/cases/born-on-drained-host`. `born-on-drained-host-of-small-home` shows the remainder, and is expected to fail.
+`tests/cases/born-on-drained-host`, which is expected to fail.

@@ -50,7 +50,7 @@ use process::{Process, Role, State};
 use queue::Waiting;
 use refill::Refill;
 use roam_protocol::local::Destination;
-use roam_protocol::placement::{Claim, Grant, Need, Outlook, Pressure};
+use roam_protocol::placement::{Claim, Grant, Need, Outlook};
 use roam_protocol::{NodeId, Pid};
 pub use sample::Sample;
 use saturation::Saturation;
@@ -554,11 +554,6 @@ impl Scheduler {
 
     pub fn is_held_for_core_limit(&self, pid: Pid) -> bool {
         self.table.get(pid).is_some_and(|process| process.held_for() == Some(Reason::CoreLimit))
-    }
-
-    pub fn is_on_drained_host(&self, pid: Pid) -> bool {
-        let site = self.table.get(pid).filter(|it| !it.is_home()).and_then(|it| self.sites.get(&it.place));
-        matches!(site.and_then(Site::pressure), Some((Pressure::Drain | Pressure::Shutdown, _)))
     }
 
     /// The part of its full speed that a process can expect if it stays where it is.

@@ -1,4 +1,4 @@
-//! Keeps a fork off drained hosts, and apart from other threads' calls that change mappings.
+//! Keeps a fork apart from other threads' calls that change mappings.
 //!
 //! The deputy's mappings change when such a call is made, and the body's when it is answered. A fork between the two would
 //! give the child a body with other mappings than its deputy has, and it could never come home.
@@ -18,16 +18,6 @@ pub fn changes_mappings(call: &Call) -> bool {
 }
 
 impl Process {
-    /// A drained host takes no new guest, so the fork is made at home if that has room for the parent.
-    pub async fn consider_fork(&self, call: Call) -> Call {
-        let is_unwelcome = is_fork(&call) && self.job.balancer.consult(|policy, _| policy.is_on_drained_host(self.pid));
-        if !is_unwelcome || !self.placing.may_return_at_will().await {
-            return call;
-        }
-        let reason = "it forked on a drained host".to_owned();
-        Call { request: Request::GoHome { reason, is_call: true, buffer: None }, ..call }
-    }
-
     /// Whether the call has to stay in the inbox for now. `is_behind_fork` says that a fork has come before it, and still waits there.
     pub fn waits_for_other_thread(&self, call: &Call, is_behind_fork: bool) -> bool {
         let mut slots = self.threads.values().filter_map(|thread| thread.slot.as_deref());

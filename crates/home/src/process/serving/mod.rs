@@ -68,7 +68,6 @@ impl Process {
         }
         let call = self.consider_portals(call);
         let call = self.consider_access(call).await;
-        let call = self.consider_fork(call).await;
         let Some(call) = self.yield_to_ctrl_c(call)? else { return Ok(()) };
         let call = self.consider_shared_read(call);
         let copies_view = match &call.request {
