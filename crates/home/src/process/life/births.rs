@@ -123,6 +123,8 @@ impl Process {
     /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
         let (group, forker) = (self.thread(parent)?.group, self.thread(parent)?.tracee.clone());
+        let is_landlocked = self.thread(parent)?.is_landlocked;
+        let newborn = |tracee, group| Thread::new(tracee, group).landlocked_if(is_landlocked);
         // The kernel gives a sibling the exit signal of its maker.
         let withheld = self.thread(parent)?.withheld_exit_signal.take().filter(|_| flags & PARENT == 0);
         let withheld = self.threads.get(&group).map(|leader| leader.tracee.clone()).zip(withheld);
@@ -151,13 +153,13 @@ impl Process {
                 self.want_masks(parent)?;
                 tracee.hide(self.hidden_in(parent));
             }
-            self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
+            self.threads.insert(child, newborn(tracee, if flags & THREAD != 0 { group } else { child }));
             return Ok(None);
         }
         self.job.shares_descriptors.update(|before| before || flags & libc::CLONE_FILES as u64 != 0);
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
-        process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
+        process.threads.insert(child, newborn(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         pass_on(&process.thread(child)?.tracee);
         process.thread(child)?.tracee.inherit_mask(&forker);
         self.job.broadcast.pass_on_to(child, Some(parent), &self.job.tracer);
@@ -273,12 +275,14 @@ impl Process {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }
         let used_away = self.thread(former).map(|thread| thread.used_away).unwrap_or_default();
+        let any_is_landlocked = self.threads.values().any(|thread| thread.is_landlocked);
+        let is_landlocked = self.thread(former).map_or(any_is_landlocked, |thread| thread.is_landlocked);
         self.threads.retain(|_, thread| thread.group != tid);
         if tid == self.pid {
             self.threads.insert(tid, Thread::new(tracee.clone(), tid));
             self.end_body().await;
             self.await_home_clock().await;
-            return self.begin_program(tracee, used_away).await;
+            return self.begin_program(tracee, used_away, is_landlocked).await;
         }
         self.await_home_clock().await;
         let mut process = Process::new(&self.job, tid, Some(self.pid));
@@ -286,7 +290,7 @@ impl Process {
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters);
         process.program.portals = self.program.portals.fork(self.pid, tid);
-        if let Err(error) = process.begin_program(tracee, used_away).await {
+        if let Err(error) = process.begin_program(tracee, used_away, is_landlocked).await {
             process.fail(&error);
         }
         process.spawn();
@@ -302,11 +306,11 @@ impl Process {
         }
     }
 
-    async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
+    async fn begin_program(&mut self, tracee: Tracee, used_away: Usage, is_landlocked: bool) -> anyhow::Result<()> {
         tracee.report_to(&self.record.wakeup);
         let was_away = self.role.is_deputy();
         let command = self.record.note_invocation();
-        self.threads.insert(self.pid, Thread::new(tracee, self.pid));
+        self.threads.insert(self.pid, Thread::new(tracee, self.pid).landlocked_if(is_landlocked));
         self.thread(self.pid)?.used_away = used_away;
         let portals = std::mem::take(&mut self.program.portals).exec(self.pid);
         let left_behind = self.program.masks.left_behind;
@@ -318,7 +322,7 @@ impl Process {
         self.child_ends.forget_program();
         self.filters = self.filters.inherited();
         self.record.facts.borrow_mut().forget_program();
-        if self.filters.is_landlocked {
+        if is_landlocked {
             self.pin(obstacles::LANDLOCKED.to_owned());
         }
         self.record.timeline.borrow_mut().begin_program(&command);

@@ -50,8 +50,6 @@ pub struct AddedFilters {
     is_barred: bool,
     /// One of its threads has asked for a filter, and not just for strict mode.
     pub has_own: bool,
-    /// It, or an ancestor within the job, has put on Landlock rules.
-    pub is_landlocked: bool,
 }
 
 impl AddedFilters {
@@ -193,7 +191,12 @@ impl Process {
             libc::SYS_prctl => args[0] as i32 == libc::PR_SET_SECCOMP && args[1] as u32 == libc::SECCOMP_MODE_FILTER,
             _ => false,
         };
-        filters.is_landlocked |= nr == libc::SYS_landlock_restrict_self as u64;
+        if nr == libc::SYS_landlock_restrict_self as u64 {
+            // A flag may extend the rules to the other threads.
+            for tid in self.threads.tids().into_iter().filter(|other| *other == tid || args[1] as u32 != 0) {
+                self.thread(tid)?.is_landlocked = true;
+            }
+        }
         let needs_amending = self.note_for_reads(tid, nr, args)? && self.role.is_native();
         self.thread(tid)?.at_exit.stop_if(needs_amending);
         Ok(())
