@@ -116,10 +116,10 @@ impl Watch {
 
 impl Held {
     /// How many writers it has at home. Negative while it is being run as a program. Where the kernel does not tell, only
-    /// installed software is taken to have none.
+    /// programs and libraries are taken to have none.
     pub(super) fn writers(&self) -> i32 {
-        let is_constant = || self.file.cached_version().is_some_and(|version| self.file.is_constant(&version));
-        writers::count(self.file.place.as_fd()).unwrap_or_else(|_| (!is_constant()).into())
+        let is_code = || self.file.cached_version().is_some_and(|version| self.file.is_code(&version));
+        writers::count(self.file.place.as_fd()).unwrap_or_else(|_| (!is_code()).into())
     }
 
     /// Whether it still has the bytes that were copied, as far as home's kernel knows. Asks no server.

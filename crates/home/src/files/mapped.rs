@@ -78,6 +78,10 @@ impl Mapped {
         Ok(Self { place, server: servers.of(identity.device), identity, is_library, is_installed })
     }
 
+    pub fn is_code(&self, version: &Version) -> bool {
+        self.is_library || version.mode & 0o111 != 0 || self.is_constant(version)
+    }
+
     /// Whether it is of the kind that programs map by the dozen as they start.
     pub fn is_software(&self) -> bool {
         self.is_library || room::is_installed(&*self.place)
