@@ -23,6 +23,7 @@ $(OUT)/openmp_%: OPENMP := -fopenmp
 $(OUT)/count_cpus: OPENMP := -fopenmp
 $(OUT)/positions $(OUT)/read_on $(OUT)/busy_reader: records.h
 $(OUT)/empower_deputy: mailbox.h
+$(OUT)/hostile_guest: stub.h
 $(OUT)/random_calls: random_arguments.h random_steps.h random_rare_steps.h
 $(OUT)/random_threads: random_waits.h random_transfers.h random_signals.h
 

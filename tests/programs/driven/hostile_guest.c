@@ -1,16 +1,15 @@
 // `hostile_guest MODE` is a guest that knows where roam's stub is, or that wants all of its host. It must start away.
 #include "check.h"
+#include "stub.h"
 #include <linux/sched.h>
 #include <sys/socket.h>
 
-// The stub's first instruction, which is inside its gate, and the page of clocks after it.
-#define STUB ((unsigned char *)0x6a0000000000)
 #define CLOCKS (STUB + PAGE)
 #define DOOR (STUB + 16)
 static unsigned char original[32];
 
 static void open_door(void) {
-    OK(mprotect(STUB, PAGE, READ_WRITE | PROT_EXEC));
+    make_stub_writable();
     memcpy(original, STUB, sizeof original);
     memcpy(DOOR, "\x0f\x05\xc3", 3); // syscall; ret
 }

@@ -159,7 +159,7 @@ fn reader_leaves_and_comes_home(options: &str, microseconds: u32) {
     let home = lab.node(0);
     home.install(&program("busy_reader"));
     let _job = home.run(options, &format!("busy_reader {microseconds}"));
-    wait_until("one to compute away", PATIENCE, || total(home, "calls_local") > 50_000.0);
+    wait_until("one to compute away", PATIENCE, || total(home, "calls_local") > 1e6 / f64::from(microseconds));
     home.shell(&format!("kill -USR1 {}", home.ps().iter().map(|row| format!("{} ", row["pid"])).collect::<String>()))
         .ok();
     wait_until("it to come home", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n0"));

@@ -58,7 +58,7 @@ fn a_flood_of_listings_leaves_a_keeper_to_its_job() {
 #[test]
 fn keepers_that_hash_large_files_do_not_starve_another_users() {
     const MAP: &str = "import mmap, os
-[os.fork() for _ in range(4)]; file = os.open(f'/tmp/{os.getpid()}', os.O_CREAT | os.O_RDWR); os.ftruncate(file, 2 << 30)
+[os.fork() for _ in range(4)]; name = f'/tmp/{os.getpid()}'; file = os.open(name, os.O_CREAT); os.truncate(name, 2 << 30)
 os.write(1, b'ready\\n'); os.read(0, 1); mmap.mmap(file, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)";
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
