@@ -60,3 +60,6 @@ The test is `a_confined_job_cannot_put_a_link_of_its_users_on_another_path`, wit
 What is left is a link that the search cannot see: one that the user, or a job with `--any-links`, makes later, or one in a folder that he has closed to himself. No rule for the job can foresee those, short of forbidding it to rename any folder or link to one.
 
 **Second reading**, with nothing built. That holds for rules that are fixed at the start. A keeper that made each rename itself could search the folder first, but the user's new link can come between the search and the rename, and no call does both at once. So a window would remain.
+
+## Marked cases for what is left
+`tests/cases/link-awaits-free-name` shows a link to a name that the user later gives to a link of his own.

@@ -84,3 +84,6 @@ Four ways around step 2 were weighed, without a probe.
 | keep the line, and hand it to the shell later | the shell reads its own terminal, and step 4 stands |
 
 The relay cannot choose by the kind of job either: whether a job will poll is known only once it does.
+
+## Marked cases for what is left
+`tests/cases/modes-outlast-stop` shows that a caller finds the job's modes just after a stop.

@@ -28,3 +28,6 @@ of a process whose task sleeps do not take turns. A keeper that has its cores pa
 
 ## What remains
 This widens the margin and proves no bound. A parent that is away still makes several round trips for each child, so `slow-reaper` stayed marked until ab1195a1. Only `make check-promises` tests these changes.
+
+## Marked cases for what is left
+`tests/cases/threaded-slow-reaper` shows a parent whose second thread sees 160 lost children late.

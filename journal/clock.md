@@ -31,3 +31,6 @@ keeps no state. It reads the host's clock by a real call, because `rdtsc` is tra
   early by home's clock is made again.
 - **CPU time** is the sum of what the home kernel and each host counted. Reading it at home takes two ptrace stops, 32 µs
   against 0.5 µs natively, even in a process that has never left. That is the dearest thing that roam does at home.
+
+## Marked cases for what is left
+`tests/cases/clock-after-stopped-machine` shows a reading that is over 3 s ahead after all of home's clocks have stood still.

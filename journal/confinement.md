@@ -22,3 +22,6 @@ the file-system uid. So the keeper raises `CAP_SYS_PTRACE` for those few links u
 Someone who had not written it read the code as an attacker. `prlimit` on another process asks only for the same user, and could have made the user's shell dump core into the confined folder. An inherited input file could be
 opened again for writing through `/proc/self/fd`. A job of root's could read the node's keys as their owner. All three are closed, and are now among the test's attempts. Later attacks found [the terminal](bugs/typed-after-prompt.md),
 [input pipes](bugs/confined-input-pipe.md) and [links](bugs/planted-link.md).
+
+## Marked cases for what is left
+`tests/cases/confined-reaches-loopback` shows a job that gets an outside file from its user's server on the loopback.

@@ -68,3 +68,8 @@ the ports that NFS clients pick for themselves.
 | Opening the authority's key for anyone who knocked with an invitation; saving a charter | On another thread, one at a time |
 | The drain flag and the job counter | They change in memory, and the disk is waited for 2 s |
 | Descriptors before Linux 6.16 | The daemon peeks before it reads, and never reads up to one. The socket's last reference goes with a thread that is exiting, for which the kernel does not linger |
+
+## Marked cases for what is left
+- `tests/cases/accounts-take-all-jobs` shows five accounts that leave no room for a colleague's job.
+- `tests/cases/metrics-port-taken` shows a user's server on the metrics' port after a stop.
+- `tests/cases/unmapped-files-fill-share` shows a guest that is refused for files that it has unmapped.

@@ -52,3 +52,6 @@ so expiry is a choice at `roam init`, and off by default. A renewal keeps the na
 - The first lab did not start: rcgen's default key is P-384, and the authority labelled the point as P-256. All keys are P-256 now.
 - Syncing every file made `lab up` of 100 nodes take 5.0 s against 3.1 s (one run each, on a busy machine). Now only real
   enrolment and replacements are synced.
+
+## Marked cases for what is left
+`tests/cases/old-authority-hides-commands` shows that the first node gets no command lines if the authority's certificate does not name it.

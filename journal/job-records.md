@@ -32,3 +32,6 @@ So they go to the nodes that could read them anyway: the job's hosts, and the fi
 ## CPU time by user
 It is counted at home, which knows the user and sees all of the job. A scrape must not ask keepers, so each reports every 5 s. A new daemon counts a running job from its first report on;
 otherwise Prometheus would see the whole night's use again after each restart.
+
+## Marked cases for what is left
+`tests/cases/metrics-miss-time` shows that the metrics lack the CPU time that was used while no daemon ran.

@@ -82,3 +82,6 @@ These are single runs of the parts of each check, with its own options and new s
 | | both steps, on fd9ab287 | the other tests, with `RestlessTracers` | 29 tests, 5 minutes | all passed |
 
 Not run: the two balance runs, a large storm with hosts that are short of memory, and `matrix::further` with `RestlessTracers`.
+
+## Marked cases for what is left
+`tests/cases/only-handlers-run` shows a guest that runs nothing but handlers on a flooded link.

@@ -41,3 +41,7 @@ Drafts were switched off there, since a starved guest gains no computing from on
 the other half. The owner is promised 97% of the machine in every second, and sending 800 MB takes about a second of CPU time, so on one core it
 cannot take less than some 40 s. The limit was 2% of one core whatever the machine, and is now 2% of all its cores: by arithmetic, nearly the
 link's speed on eight. That has not been measured.
+
+## Marked cases for what is left
+- `tests/cases/second-signal-waits` shows that a freeze is given up only once for each signal number.
+- `tests/cases/leaver-handles-late` shows a guest that leaves a busy owner, and gets no 0.1 s of CPU time in the 4 s after a signal.

@@ -88,3 +88,6 @@ runner sees it coming, and nobody leaves while holding one.
 At about 1 ms an access it finished in those stays, after 4,084 and 4,236 accesses away. Less what it had earned, that is under the 4,000 that send a process home, so roam had done right.
 The program now takes turns until the test has seen it come home, and then as many as before. The limits and the checks are unchanged.
 A second reader found its later changes as strict: `SA_RESTART` only keeps the test's own signal from failing `sem_wait`, and the 32-bit counter is compared in all its bits, beside the 64-bit one.
+
+## Marked cases for what is left
+`tests/cases/sharers-slower` shows four SQLite writers that take over twice as long once some leave.

@@ -42,3 +42,6 @@ At `51cef44`, three jobs were made slow on purpose in a lab of four one-core nod
 | `xargs -P$(nproc)` | `too-few-processes` | advise `--cpus all` |
 | eight workers under `unshare --pid` | `pinned` | "it is in a namespace of its own for PIDs" |
 | four shell loops that append to a log | `round-trips` | advise fewer and larger calls, and `roam why PID` for the commonest |
+
+## Marked cases for what is left
+`tests/cases/why-blames-trips` shows a second thread's waits for a pipe being taken for round trips.

@@ -31,3 +31,6 @@ A background command is not stopped for setting the modes, nor for a read that d
 ## Attacks
 A job could [take the foreground from the rest of its pipeline](stolen-keyboard.md), which is mended. A child that kept calling `tcsetpgrp` and reading got no key after its job had ended or stopped.
 In a confined bash these worked: 400 short commands and pipelines, pasted lines, `timeout -s KILL`, `less`, `tmux`, dash with a job of its own, `suspend`, and Ctrl-Z and `fg` for `vim` and Python's prompt.
+
+## Marked cases for what is left
+`tests/cases/piped-shell-job-control` shows that a shell in a pipeline has no job control.

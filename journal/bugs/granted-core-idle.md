@@ -16,3 +16,6 @@ The daemon measures each job's guests and runner. A core of which they have used
 
 ## Cost
 The daemon reads a file and a clock for each job at each tick, which it did only while users competed. Callers on such a core wait a little longer for it.
+
+## Marked cases for what is left
+`tests/cases/half-idle-core` shows a core that is used by 57% while another job's processes are held.

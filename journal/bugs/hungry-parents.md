@@ -22,3 +22,6 @@ And a parent that is held hears of its child when it gets memory, which can be a
 
 ## Test
 `tests/cases/hungry-parents`, which is still marked as expected to fail, since it depends on the keeper being in time.
+
+## Marked cases for what is left
+`tests/cases/woken-parents-held` shows parents that are held again, and see their losses late.

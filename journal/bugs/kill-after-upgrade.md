@@ -19,3 +19,6 @@ What remains: `roam jobs` has stale counts for such a job until it ends. Real-ti
 
 ## Cost
 A search of `/proc` for each such command. A signal that asks for the end is followed by SIGCONT, also for processes that are not stopped.
+
+## Marked cases for what is left
+`tests/cases/real-time-kill-after-upgrade` shows the refusal of a real-time signal.

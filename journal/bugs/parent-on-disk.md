@@ -28,3 +28,6 @@ A second reader went through every call that a body makes on its memory, and fou
 called `brk`, `mremap`, `mprotect` or `fork` on old memory. It came back from the disk after `brk` and `fork`, and was given room at home during the other two, one of them under `--recover`. Each ran once, and every byte was right.
 
 By reading, a guest that looks at its own `/proc/self/maps` in those 3 s sees its paged memory as mappings of a file.
+
+## Marked cases for what is left
+`tests/cases/handler-stalls-on-disk` shows a handler that waits at its `madvise`.

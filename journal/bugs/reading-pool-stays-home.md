@@ -21,3 +21,6 @@ A pool spreads early if all its workers import only plain Python for that long a
 
 ## What is left
 By reading, workers that keep both reading and touching more of a mapped file still look as if they were loading, for up to 25 s.
+
+## Marked cases for what is left
+`tests/cases/mapping-pool-stays-home` shows such a pool at home after 15 s.

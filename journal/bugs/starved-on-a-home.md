@@ -14,3 +14,6 @@ A guest that has had less than a tenth of a core for 20 s comes home without a g
 
 ## Cost
 Such a process can take a core from a guest of its home, which then moves in turn.
+
+## Marked cases for what is left
+`tests/cases/guest-starves-on-home` shows that the guest gets next to no CPU time before it may come home.

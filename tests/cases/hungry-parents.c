@@ -22,6 +22,10 @@ static int be_parent(void) {
     }
     while (waitpid(child, NULL, WNOHANG) == 0)
         for (volatile int step = 0; step < 3000000; step++) continue;
+#ifdef GOES_ON
+    dprintf(STDOUT_FILENO, "seen\n");
+    sleep(20);
+#endif
     return 0;
 }
 
