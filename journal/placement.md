@@ -55,3 +55,6 @@ the other's count both would take too much.
 ## The last wave
 A few waves of equal processes left cores idle in the last one: 0.62 for 30 on 24 cores, where one machine would share its cores evenly.
 [The night](night.md) has the cure, and what it leaves.
+
+## Marked cases for what is left
+`tests/cases/start-passes-max-cores` shows three short workers that use 1.3 to 1.5 cores under `--max-cores 1`.

@@ -33,3 +33,6 @@ One look at the mappings for each `rdtsc` instruction of a logged body. Other li
 numpy and scipy from their wheels, each with its own OpenBLAS, were recovered with three threads and the right sum.
 Any library with "openblas" anywhere in its name had got fresh readings, so one like `libbench_openblas.so` could have timed its work wrongly in a replay. The name must now begin as OpenBLAS's do
 (`only_openblas_itself_is_taken_to_poll`). A library that takes such a name and times its own work by the counter still could.
+
+## Marked cases for what is left
+`tests/cases/replay-of-cycle-poller` shows a process that is lost because a thread of its own polls by the counter.
