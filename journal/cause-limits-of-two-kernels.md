@@ -31,3 +31,5 @@ By reading. **The argument for the lowered hard limit holds, but step 2 overstat
 They cannot make a mapping of a file, so a guest that has mapped one while away still cannot return. A deputy could hold each such mapping from the start, but its own size would then count against the limit that the guest is under.
 
 The other three are not impossible, as is said above. They are open wrong answers, within 2 s of a `prlimit` or at the edge of a kernel's limit.
+
+`tests/cases/slow/mappings-pass-home` shows what is still open: a guest with more mappings than home allows ends by SIGPWR when it needs home.

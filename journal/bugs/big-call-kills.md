@@ -22,3 +22,5 @@ Several jobs that make such calls at the same moment count on the same free memo
 
 ## Attacks
 The case fails at `a224000`. A `writev` or `readv` of 200 MB in a hundred pieces goes home too. A guest that is larger than its home was now killed there, for calls that used to work. [That is mended](big-call-small-home.md).
+
+`tests/cases/big-call-in-replay` shows what is still open: a small host's kernel kills such a replay, which is then made again at home.

@@ -20,4 +20,6 @@ With that alone all ended well, but after 41 s, since the queue still filled fou
 `largest-growers-wait` fails again. Until their last growth, nothing tells these workers from its servers, and a death is worse than a wait.
 
 ## What is left
-By the code, a queue that does fit can still leave too little, if each worker later needs over a fifth of home more. That was not tried.
+A queue that does fit can still leave too little, if each worker later needs over a fifth of home more.
+
+`tests/cases/turns-leave-too-little` shows what is still open: eight workers that each need 700 MB more are all held on a full home.

@@ -9,4 +9,6 @@ were right before that fix.
 **Cause.** Putting the timer off parks a thread, which may be in a futex wait, and a needless expiry stops all threads. Each wait is then
 made again from the thread's registers, which name the first futex, and loses its place in the queue.
 
-**Fix.** That change was undone, and `tests/cases/stop-timer-undoes-requeue` passes. Bodies under `--recover` have always had the timer, so by reading they still have this bug.
+**Fix.** That change was undone, and `tests/cases/stop-timer-undoes-requeue` passes. Bodies under `--recover` have always had the timer, so they still have this bug.
+
+`tests/cases/recovery-undoes-requeue` shows what is still open: under `--recover` the wake-up finds nobody.
