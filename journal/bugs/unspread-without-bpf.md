@@ -6,4 +6,7 @@
 
 **Cause.** `Held::writers` takes an unknown count for 1. On those file systems any writer counts as a change, and a file of over 256 KB is not compared.
 
-**Open.** `tests/cases/unspread-without-bpf` shows it.
+**Fix.** Libraries and executable files are taken to have no writer. The test is `tests/cases/unspread-without-bpf`.
+
+**Open.** Mapped data still keeps a process at home (`data-unspread-without-bpf`).
+And a store to a file with an execute bit is missed again: `stored-without-bpf` fails if its tables get `chmod +x`.
