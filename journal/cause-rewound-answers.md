@@ -31,3 +31,25 @@ So an exact form of it would save the test programs and hardly any real one. It 
 ## Cost
 Under `--recover`, each successful `stat`, `fstat` and `access` of a threaded guest goes home. For `stat` that was once measured at 264 µs against 41.
 A process that had waited for a file to go or to grow, and has opened or read one since, ends if it is rewound to before that wait.
+
+## A second reading
+By a model that had not written the change.
+
+**The growing log.** The pairs do make the same calls, so no choice between the new length and an end suits both. But that does not show that no fix exists, since the old length passes both of each pair.
+It is stale only beside a newer clock or flag. A second run could get old flags too, and clocks that stay before the loss until all is paid. That would equal a later pause. Nobody has tried it, and it would need a way out for a run that never asks again.
+Nor does the argument cover two other deaths:
+- In the third form of `rewound-beside-growing-log` the process's own child appends. Starting it is an effect, so the first exception above applies. But that form also acts on a flag that the first run had missed.
+- In [rewound-shared-output](bugs/rewound-shared-output.md) the call is an `fstat` of a descriptor that can only write. That can be told from the calls in the cases on lengths, though a program may use this length too.
+
+**The flag that was missed.** It is true that `rewound-stored-file-grows` and `rewound-append-hides-write` demand more than a native run gives. Each looks for `due` once, before its mark, and `due` is made only after the mark.
+`rewound-after-rename` and `rewound-stored-file-written` use that flag too.
+But the two cases are no reason to leave `rewound-file-appears` open, since a second thread can wait for the flag and store (step `H`):
+
+| case | steps | other change | result |
+|---|---|---|---|
+| `rewound-stored-file-grows` | `OWH.gte` | `due` is made once the mark is open again | passed its one run |
+| `rewound-append-hides-write` | `OWH.gDte` | `start` and `go` stay, and `due` is made after the rewinding | passed its one run, and fails at 8b984cf8 with the wrong bytes |
+
+Programs that look for a stop file remain a reason. That is a choice of a rare wrong result over a commoner death.
+
+**The exception for waits is wider than its reason.** The code does not check that a question was still being repeated, so [asking twice](bugs/rewound-asked-twice.md) is owed less than asking once.

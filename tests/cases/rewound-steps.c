@@ -26,6 +26,12 @@ static void *idle(void *nothing) {
     return nothing;
 }
 
+static void *store_when_due(void *mapping) {
+    await("due", NULL);
+    ((char *)mapping)[5] = '!';
+    return idle(NULL);
+}
+
 int main(int count, char **words) {
     char text[6] = "", *mapping = text;
     int input = -1, bad = 0;
@@ -78,6 +84,14 @@ int main(int count, char **words) {
                 bad |= stat(name, &status);
             }
             break;
+        case 'D': sleep(3); break;
+        case 'F': printf("read %s", text), *text = 0; break;
+        case 'H': pthread_create(&(pthread_t){0}, NULL, store_when_due, mapping); break;
+        case 'I':
+            usleep(300000), bad = stat("input", &status);
+            pthread_create(&(pthread_t){0}, NULL, idle, NULL), await("end", NULL);
+            break;
+        case 'h': strcpy(text, !stat("input", &status) && !(status.st_mode & S_IXUSR) ? "first" : "other"); break;
         case 'd': closedir(opendir("folder")); break;
         }
     }
