@@ -7,6 +7,7 @@ use std::{env, fs, process};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_net::identity::Identity;
+use roam_net::local::last_call;
 use roam_os::cgroup::Cgroup;
 use rustix::net::SocketAddrUnix;
 
@@ -14,6 +15,7 @@ use crate::{Settings, ports, state, trouble};
 
 /// A daemon that is about to give way tells the check of its successor which port it holds.
 pub const HELD_PORT_VARIABLE: &str = "ROAM_HELD_PORT";
+const HIGHEST_PID: u32 = 1 << 22;
 
 pub fn load_identity(settings: &Settings) -> Result<Identity> {
     let identity = Identity::load(&settings.identity())
@@ -39,7 +41,7 @@ pub fn check(settings: &Settings) -> Result<()> {
         check_folder(&folder).with_context(|| format!("`{key}`: cannot make files in {}", folder.display()))?;
     }
     state::check_is_own(&settings.state())?;
-    SocketAddrUnix::new(socket.with_extension("new")).context("`socket` is too long")?;
+    SocketAddrUnix::new(last_call::door_of(&socket, HIGHEST_PID)).context("`socket` is too long")?;
     let wanted = settings.listening_address();
     let held = held_port.map(|port| vec![port]).or_else(|| ports::of_daemon(&socket).ok());
     let is_new = |address: &SocketAddr| held.as_ref().is_some_and(|held| !held.contains(&address.port()));

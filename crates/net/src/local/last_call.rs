@@ -37,7 +37,7 @@ pub struct Door {
 
 impl Door {
     pub fn open(daemon_socket: &Path) -> io::Result<Self> {
-        let path = folder(daemon_socket).join(std::process::id().to_string());
+        let path = door_of(daemon_socket, std::process::id());
         fs::DirBuilder::new().recursive(true).mode(0o700).create(folder(daemon_socket))?;
         // A runner that was killed has left its socket.
         let _ = fs::remove_file(&path);
@@ -74,6 +74,10 @@ async fn ask(door: PathBuf) -> io::Result<Stake> {
         }
         runner => frame::read(&mut runner?, STAKE_LIMIT_BYTES).await,
     }
+}
+
+pub fn door_of(daemon_socket: &Path, runner: u32) -> PathBuf {
+    folder(daemon_socket).join(runner.to_string())
 }
 
 fn folder(daemon_socket: &Path) -> PathBuf {

@@ -16,8 +16,8 @@ use crate::trace::{obstacles, servers};
 pub const WAITING: &str = "it is waiting";
 
 impl Process {
-    /// Fails if a thread is in a wait that may last for ever and in which others can see it, unless its process has to leave its host
-    /// or the keeper can stand in for it.
+    /// Fails if a thread is in a wait that may last for ever and in which others can see it, unless its process has to leave its host.
+    /// Then the keeper stands in for it at a named pipe, which is not exact in every case.
     pub(super) fn check_waits_for(&self, cause: &Cause) -> anyhow::Result<()> {
         let is_optional = match cause {
             Cause::Order { reason, asker: Some(_), .. } => reason == MoveOrder::BY_USER,
@@ -34,7 +34,7 @@ impl Process {
             .values()
             .filter(|thread| thread.may_wait())
             .filter(|thread| !(lacks_memory && servers::opens_to_read(&thread.tracee)))
-            .find_map(|thread| servers::visible_wait(&thread.tracee).filter(|_| self.pipe_wait(thread).is_none()))
+            .find_map(|thread| servers::visible_wait(&thread.tracee))
             .map_or(Ok(()), |what| anyhow::bail!("{WAITING} {what}"))
     }
 
