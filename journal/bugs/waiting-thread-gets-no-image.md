@@ -8,10 +8,9 @@ With `image_seconds = 1`, a guest reads an input and computes for 8 s, while a s
 ## Cause
 By reading: since 35176317 `check_waits_for` takes `Cause::Image` for optional, so every image is refused for as long as the wait lasts. `conclude` drops that refusal without an event. A replay thus begins at the departure, however many hours ago, and the log is never cut.
 
-## Fix
-The keeper [stands in at the pipe](evacuated-in-fifo-open.md) during the image. `tests/cases/waiting-thread-gets-no-image` shows it.
+## An attempt that was undone
+The keeper [stood in at the pipe](evacuated-in-fifo-open.md), and the case passed. A model trying to break that then lost bytes in four ways. So the stand-in serves only moves that cannot be refused.
+Nothing can stand in at a message queue. The refusal stays, since it is a lesser bug than [a message that is silently lost](moved-loses-message.md). `roam why` names the wait.
 
-## What is left
-At a message queue and in a confined job the refusal stays, since a reported loss after a crash is a lesser bug than a silent one with no fault (`tests/cases/queue-waiter-gets-no-image`). `roam why` names the wait (`tests/cases/why-names-wait`).
-
-The exact fix is to leave the deputy's thread in its call during the freeze, and to give its result to the call that the body repeats. That changes how calls are withdrawn and logged, and was not tried.
+## Test
+`tests/cases/waiting-thread-gets-no-image`, which is expected to fail.

@@ -8,8 +8,9 @@ Two workers compute on one core beside an idle node. Each has a second thread th
 ## Cause
 Since 35176317 `check_waits_for` refuses every departure while any thread is in such a wait, which may last for the whole run. Since 355d5dfc that refusal counts as passing, so `roam events` has no line for it; `roam why` does tell.
 
-## Fix
-The keeper [stands in at the pipe](evacuated-in-fifo-open.md) during the move, so that wait refuses none. `tests/cases/waiting-thread-pins` shows it.
+## An attempt that was undone
+The keeper [stood in at the pipe](evacuated-in-fifo-open.md), and the case passed. A model trying to break that then lost bytes in four ways. So the stand-in serves only moves that cannot be refused.
+Nothing can stand in at a message queue. The refusal stays, since it is a lesser bug than [a message that is silently lost](moved-loses-message.md). `roam why` names the wait.
 
-## What is left
-Nothing can stand in at a message queue, or for a confined job. That refusal stays, since a process that keeps to its home is a lesser bug than [a message that is silently lost](moved-loses-message.md). `roam why` names the wait. `tests/cases/queue-waiter-pins` is expected to fail.
+## Test
+`tests/cases/waiting-thread-pins`, which is expected to fail.
