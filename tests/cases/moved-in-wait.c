@@ -9,6 +9,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/msg.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -47,8 +48,17 @@ static int read_fifo(void) {
     int lowest = dup(1);
     close(lowest);
     struct pollfd end = {syscall(SYS_open, "fifo", O_RDONLY | O_CLOEXEC)};
+    if (end.fd < 0) printf("the open failed (%m), though ");
     return end.fd != lowest || fcntl(end.fd, F_GETFD) != FD_CLOEXEC || fcntl(end.fd, F_GETFL) & O_NONBLOCK ||
            poll(&end, 1, 20000) != 1 || read(end.fd, message.text, 8) != 6;
+}
+
+static int read_by_last_descriptor(void) {
+    int last = -1;
+    if (setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64})) return 2;
+    for (int next; (next = dup(1)) >= 0;) last = next;
+    close(last), close(last - 1);
+    return read_fifo();
 }
 
 static int write_and_remove(void) {
@@ -113,6 +123,7 @@ static const struct kind {
 } KINDS[] = {
     {"fifo", SYS_open, write_fifo, collect_from_fifo},
     {"fifo-reader", SYS_open, read_fifo, write_and_remove},
+    {"last-descriptor", SYS_open, read_by_last_descriptor, write_and_remove},
     {"message", SYS_msgrcv, receive, send_and_remove},
     {"record", SYS_recvfrom, read_record, send_half_record},
     {"stop", SYS_epoll_wait, await_no_event, stop_and_continue},

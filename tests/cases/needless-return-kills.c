@@ -16,12 +16,22 @@ static void *spawn(void *unused) {
     return unused;
 }
 
+static void *spawn_slowly(void *unused) {
+    if (!vfork()) sleep(5), _exit(0);
+    return unused;
+}
+
 int main(int count, char **words) {
     for (int megabytes = 0; megabytes < atoi(words[1]); megabytes += 10, usleep(20000))
         memset(mmap(NULL, STEP, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, STEP);
     if (!strcmp(words[2], "exec")) {
         pthread_t thread;
         for (int i = 0; i < 4; i++) pthread_create(&thread, NULL, spawn, NULL);
+        sleep(1), execv(nothing[0], nothing);
+    }
+    if (!strcmp(words[2], "slow")) {
+        pthread_t thread;
+        pthread_create(&thread, NULL, spawn_slowly, NULL);
         sleep(1), execv(nothing[0], nothing);
     }
     int file = open(words[3], O_RDONLY);
