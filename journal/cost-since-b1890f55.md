@@ -16,5 +16,8 @@ Single calls have become slower. These are single runs on a busy machine:
 | an open for writing and its close at home, once the job has spread | 109 µs instead of 6.5 |
 | making and removing a file there | six times as long |
 | a guest's `mprotect` that takes writing away | six times as long |
+| one that allows writing | 17 µs instead of 1.5. Threads that allocate took 1.6 to 2.3 s instead of 0.7, numpy with threads 3 to 5 s instead of 2, and Java a quarter longer |
+
+The model that measured the last row advised undoing [that fix](bugs/regrown-unseen.md). It stays, since its bug gave wrong data.
 
 Each bug's file has its other costs, most of them reasoned and not measured.

@@ -86,3 +86,14 @@ Someone who wrote none of those fixes read every change to a test that 6ea925e h
 - **Mended:** `reserve_cores = 4` on four cores with hyperthreads had come to stop the daemon from starting. Such a value now leaves guests one CPU.
 - **Ctrl-C no longer ends a first process that waits for a hung file server.** The gain is a true status, and the step is `kill -9`, from another terminal. It is the change that a user is likeliest to resent.
 - Links of a confined job, flags of an inner `roam run`, the speed of `getrusage`, large writable mappings and IPv6 each have a gain and an upgrade step.
+
+## Eased checks, taken up again
+A model that wrote none of these changes read them.
+
+| check | now | its reading |
+|---|---|---|
+| U13 of the outside check | has its four nodes of 0.7 cores again, and held in its one run | as strict as at first |
+| the reader of a lent file | also runs without patches, with a read every 200 µs. Each form waits for one second of computing away | stricter than before. Reads every 20 µs without patches are still untested: such a guest comes home |
+| the checker's excuse for a rejoining | needs half of the job's hosts, and a cut from only some nodes has a bound | stricter than before, but looser than the manual. It allows 100 s for 97, has no `outage_seconds`, and counts parted nodes that were no hosts |
+| `timer-behind-moves` | its strict form is the marked `timer-misses-moves` | |
+| V12 of the outside judge, and the byte 0x9a | not taken up | |

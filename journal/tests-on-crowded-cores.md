@@ -17,3 +17,5 @@ Others were seen beside builds, with up to 14 labs on four cores. No limit or wo
 | `placement::starts::so_are_many...` | 5 of 17 runs, with six labs on four cores | not found |
 | `summary::a_long_job...`, `split::a_program_that_only_home_has...`, `crash-floods-link`, `timer_signals`, `neighbours::runners_that_answer...`, `owner::the_owner_has_the_core...` | once each | they measure a node's share of a core, which other labs took |
 | `image-on-drained-holder`, `replay-beside-idle-node`, `parents-pass-max-cores`, `ctrl-c-hangs-pool`, `wide-process-wanders` | once each, the first three in their set-up | not looked into |
+| `reserve-kills-guest` | its emulated kernel stalled, once | not looked into |
+| `make check-package` | an emulated machine did not wake from its suspend, in the one run at 2a483ff2. The last four steps did not run | not found |

@@ -1,0 +1,17 @@
+# Leads that nobody has followed
+
+Models saw these while testing other things. None has a case.
+
+| lead | seen |
+|---|---|
+| Threaded Python was rewound past a finished wait for a lock file, and went on, though [the rule](cause-rewound-answers.md) says that it ends | 4 of 4 runs |
+| Ten workers of 600 MB on a home of 1 GB: one was killed, and the job had not ended after 27 s | once at 8b984cf8, and once near f497a882 |
+| Eight unrelated jobs with `--on` stood silent together for 8 s | once in three tries |
+| A replay of `pthread_cancel/1-2` differed at `rt_sigaction` | once |
+| `mlock03` stalled in `popen` for over 10 s while runners were being killed | once, and not in 560 more jobs |
+| `epoll_pwait01` got an event in place of EINTR under `--shuffle 2` | once |
+| `copy_file_range` gave a longer count than natively on XFS and Btrfs | under `--on` |
+| Accesses of 16 bytes to shared memory need not be atomic | by reading; none of 25,000 was torn |
+| The units for shutdown and sleep ignore the setting `socket` | by reading |
+| `guests_cgroup = "/"` removes other empty cgroups; `address = "127.0.0.1"` isolates a node; a reload ends `roam events --follow`; moving `state` loses a running job's timeline | once each |
+| `/proc/PID/statm` shows too little for a child that is away | a guess |
