@@ -5,7 +5,7 @@ Found by a model that was mending [moved-in-fifo-open](moved-in-fifo-open.md), w
 ## Fix
 Before it stops the process, the keeper opens the same pipe in the same way, on a thread of its own (`trace/stand_in.rs`). This *stand-in* waits until the program's thread is back in its call.
 If the other end comes in between, the thread is passed the keeper's file, before it takes any signal. So the bytes of a writer that has come and gone are kept, and the pipe may have been removed.
-Such a wait no longer refuses a move or an image, which mends [waiting-thread-pins](waiting-thread-pins.md) and [waiting-thread-gets-no-image](waiting-thread-gets-no-image.md).
+At first such a wait no longer refused a move or an image. But a model then lost bytes in four ways, so the refusal is back, and [waiting-thread-pins](waiting-thread-pins.md) with it.
 
 The first version had a race, found by reading. The thread's own open could end while the stand-in began, and the program could close the pipe. The next writer would then meet only the stand-in.
 So once a job has spread, an open of a pipe stops at its exit. For one that began earlier, the move goes ahead only if the thread sleeps on for 100 ms, and a stand-in that succeeds before the halt closes at once.

@@ -9,4 +9,4 @@ A writer comes and goes just as the keeper starts the stand-in's thread, and the
 By reading: an open that began before its job spread makes no stop at its exit. If it ends between `PipeWait::of` and the keeper's open, the stand-in waits for nobody until it is reviewed after the halt.
 
 ## State
-Open. `tests/cases/stand-in-at-first-move` shows it, and is expected to fail.
+Narrowed: the move is refused again if the wait has begun by then, and the case passed its one run of 76 jobs. `tests/cases/stand-in-at-first-move` shows it, and is expected to fail.
