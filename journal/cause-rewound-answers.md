@@ -10,10 +10,9 @@ Three patches for that each brought a death or a wrong result, since each decide
 | exception | why no witness can object |
 |---|---|
 | the process's own changes | the first run had no effect, so it had not got there |
-| a question that it was still repeating, with no open or read since | nothing shows how often it has asked. This keeps a wait for a lock file or for a length alive |
 | a file that has gone may be asked for until it is back | without an effect, those questions are as unseen as a pause |
 
-A single question is owed even with no open after it, since CPU time and memory show progress too.
+A question is owed even with no open after it, since threads, CPU time and memory show progress too. An exception for waits [gave wrong results](bugs/rewound-asked-twice.md).
 
 ## Why a log that grows still ends the process
 `rewound-other-status` and `rewound-after-log-grew` make the same `stat`, open the same mark, and meet the same append. So do the second form of `rewound-later-length` and `rewound-beside-growing-log`.
@@ -30,7 +29,7 @@ So an exact form of it would save the test programs and hardly any real one. It 
 
 ## Cost
 Under `--recover`, each successful `stat`, `fstat` and `access` of a threaded guest goes home. For `stat` that was once measured at 264 µs against 41.
-A process that had waited for a file to go or to grow, and has opened or read one since, ends if it is rewound to before that wait.
+A process that is rewound to before a wait for a file to go or to grow [ends if that happens too soon](bugs/rewound-in-wait.md).
 
 ## A second reading
 By a model that had not written the change.
@@ -52,4 +51,4 @@ But the two cases are no reason to leave `rewound-file-appears` open, since a se
 
 Programs that look for a stop file remain a reason. That is a choice of a rare wrong result over a commoner death.
 
-**The exception for waits is wider than its reason.** The code does not check that a question was still being repeated, so [asking twice](bugs/rewound-asked-twice.md) is owed less than asking once.
+**The exception for waits was wider than its reason.** The code did not check that a question was still being repeated, so [asking twice](bugs/rewound-asked-twice.md) was owed less than asking once. It has since been deleted.

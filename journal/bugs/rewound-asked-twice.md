@@ -1,9 +1,13 @@
-# Two questions about a file are taken for a wait
+# A rewound process that had asked twice got a newer length
 
-**Found by** a model testing recovery.
+**Found by** a model reviewing a7a189b0, which had brought it.
 
-**How it shows.** A process takes a length from `stat`, asks again 0.3 s later, and starts a thread. The file grows, and the process is rewound. It uses the new length and ends with status 0. At 8b984cf8 it ended by SIGPWR.
+**How it showed.** A process called `stat` on its input twice, 0.3 s apart, and started a thread. The input then grew. Once rewound, it ended with status 0 and the result for the new length.
 
-**Cause.** `Findings::owe` drops all repeats that span `SHORTEST_WAIT`, if no open or read has followed. It does not check that the process was still asking when it was lost.
+**Cause.** A question that had been repeated for 0.1 s, with no open or read since, counted as a wait and was not owed.
 
-**Open.** `tests/cases/rewound-asked-twice` failed 3 of 3 runs, and passes with `CONTROL=1`.
+**Fix.** That exception is deleted. No longer time or higher count would be exact: a program may use its first answer and then go on asking, which looks just like a wait.
+
+**Cost.** A real wait can now end the process: [rewound-in-wait](rewound-in-wait.md).
+
+**Test.** `tests/cases/rewound-asked-twice`.

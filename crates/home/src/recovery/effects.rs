@@ -250,7 +250,6 @@ impl Effects {
 
     pub fn note_input(&mut self, path: &Path, name: &Path, version: Version) {
         self.judge("the opening of a file that has changed", |footprint| {
-            footprint.findings.note_step();
             footprint.latest_effect.is_none() && !footprint.inputs.add(path, name, version)
         });
     }
@@ -270,7 +269,6 @@ impl Effects {
     /// Its host has answered reads, and does not say through which descriptors.
     pub fn note_cached_reads(&mut self) {
         for footprint in [&mut self.stored].into_iter().chain(&mut self.pending) {
-            footprint.findings.note_step();
             footprint.read.extend(footprint.origin.descriptors.read_only_files());
         }
     }
@@ -350,10 +348,6 @@ impl Footprint {
         let kind = self.kind(first);
         if kind.is_some() && is_read(packet.nr()) {
             self.read.insert(first);
-        }
-        let is_file = kind.map_or(!self.inputs.is_empty(), |kind| matches!(kind, Kind::OwnFile(_) | Kind::File));
-        if is_file && (is_read(packet.nr()) || table::exact::jumps(packet.nr(), args)) {
-            self.findings.note_step();
         }
         if let (Some(Kind::OwnChannel(channel)), libc::SYS_read | libc::SYS_readv | libc::SYS_write) =
             (kind, packet.nr() as i64)

@@ -5,7 +5,6 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use roam_abi::table::exact::PlainFile;
 use roam_abi::table::{self, Arg};
@@ -15,8 +14,6 @@ use crate::files::mapped::Identity;
 
 /// One more is an effect. So many take some 25 MB.
 const MOST_FINDINGS: usize = 1 << 16;
-/// A question that is repeated for so long is a wait. Libraries ask twice or three times in a row for a single answer.
-const SHORTEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Question {
@@ -31,16 +28,8 @@ pub struct Finding(Option<(u64, (u64, u32))>);
 
 #[derive(Default)]
 pub struct Findings {
-    answers: HashMap<Question, Answers>,
+    answers: HashMap<Question, Runs>,
     count: usize,
-    /// When the process last opened or read a file, by which others can see how far it has got.
-    last_step: Option<Instant>,
-}
-
-struct Answers {
-    runs: Runs,
-    /// How often it has been asked since the process's last step, and the first and the latest time of that.
-    repeats: (u64, Instant, Instant),
 }
 
 /// Each with how often it was given in a row.
@@ -70,16 +59,9 @@ impl Finding {
 }
 
 impl Findings {
-    pub fn note_step(&mut self) {
-        self.last_step = Some(Instant::now());
-    }
-
     /// Returns false if there is no room to remember it.
     pub fn add(&mut self, question: &Question, finding: Finding) -> bool {
-        let now = Instant::now();
-        let new = || Answers { runs: Runs::with_capacity(1), repeats: (0, now, now) };
-        let Answers { runs, repeats } = self.answers.entry(question.clone()).or_insert_with(new);
-        *repeats = if self.last_step >= Some(repeats.1) { (1, now, now) } else { (repeats.0 + 1, repeats.1, now) };
+        let runs = self.answers.entry(question.clone()).or_insert_with(|| Runs::with_capacity(1));
         match runs.back_mut() {
             Some((last, times)) if *last == finding => *times += 1,
             _ => {
@@ -90,18 +72,12 @@ impl Findings {
         self.count <= MOST_FINDINGS
     }
 
-    /// They come before what an earlier run had found, and this one had not got to. A wait that was still going on is not owed,
-    /// since nothing that anybody could see has followed from its answers.
+    /// They come before what an earlier run had found, and this one had not got to.
     pub fn owe(self, mut earlier: OwedFindings) -> OwedFindings {
         if earlier.is_empty() {
             earlier.waived.clear();
         }
-        for (question, Answers { mut runs, repeats: (mut repeats, first, latest) }) in self.answers {
-            let is_wait = self.last_step < Some(first) && latest - first >= SHORTEST_WAIT;
-            while let Some((finding, times)) = (is_wait && repeats > 0).then(|| runs.pop_back()).flatten() {
-                runs.extend((times > repeats).then(|| (finding, times - repeats)));
-                repeats = repeats.saturating_sub(times);
-            }
+        for (question, mut runs) in self.answers {
             runs.extend(earlier.answers.remove(&question).unwrap_or_default());
             earlier.answers.extend((!runs.is_empty()).then_some((question, runs)));
         }
