@@ -10,6 +10,7 @@ Three patches for that each brought a death or a wrong result, since each decide
 | exception | why no witness can object |
 |---|---|
 | the process's own changes | the first run had no effect, so it had not got there |
+| [the `fstat` by which glibc sizes a stream's buffer](bugs/rewound-shared-output.md) | its length and times never reach the program |
 | a file that has gone may be asked for until it is back | without an effect, those questions are as unseen as a pause |
 
 A question is owed even with no open after it, since threads, CPU time and memory show progress too. An exception for waits [gave wrong results](bugs/rewound-asked-twice.md).
@@ -38,7 +39,7 @@ By a model that had not written the change.
 It is stale only beside a newer clock or flag. A second run could get old flags too, and clocks that stay before the loss until all is paid. That would equal a later pause. Nobody has tried it, and it would need a way out for a run that never asks again.
 Nor does the argument cover two other deaths:
 - In the third form of `rewound-beside-growing-log` the process's own child appends. Starting it is an effect, so the first exception above applies. But that form also acts on a flag that the first run had missed.
-- In [rewound-shared-output](bugs/rewound-shared-output.md) the call is an `fstat` of a descriptor that can only write. That can be told from the calls in the cases on lengths, though a program may use this length too.
+- In [rewound-shared-output](bugs/rewound-shared-output.md) the call is an `fstat` of a descriptor that can only write. That can be told from the calls in the cases on lengths, though a program may use this length too. It is now told by its caller.
 
 **The flag that was missed.** It is true that `rewound-stored-file-grows` and `rewound-append-hides-write` demand more than a native run gives. Each looks for `due` once, before its mark, and `due` is made only after the mark.
 `rewound-after-rename` and `rewound-stored-file-written` use that flag too.

@@ -7,10 +7,11 @@ use anyhow::bail;
 use roam_abi::filter::changes_names;
 use roam_abi::opens::Open;
 use roam_abi::table::exact::{PlainFile, asks_about_file, jumps, reads_link, status_buffer};
+use roam_image::window::Window;
 use roam_protocol::Pid;
 use roam_protocol::access::Access;
 use roam_protocol::link::Request;
-use roam_protocol::marshal::Packet;
+use roam_protocol::marshal::{Packet, stdio};
 
 use super::Process;
 use crate::recovery::findings::{Finding, Question};
@@ -65,6 +66,10 @@ impl Process {
         let (log, tracee) = (self.log_of_threads().filter(|_| result == 0), &self.threads.at(tid)?.tracee);
         let owed = &mut self.program.owed_inputs.findings;
         if log.is_none() && owed.is_empty() || result != 0 && !is_missing(result) {
+            return Ok(());
+        }
+        let memory = Window { thread: tracee, regions: None };
+        if args[5] == stdio::SIZES_BUFFER || self.role.is_native() && stdio::sizes_buffer(nr, args, &memory) {
             return Ok(());
         }
         let buffer = status_buffer(nr, args).filter(|_| result == 0);

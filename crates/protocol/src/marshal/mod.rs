@@ -13,6 +13,7 @@ mod pack;
 mod packet;
 mod pieces;
 mod receipt;
+pub mod stdio;
 mod strings;
 
 pub use pack::{NO_ROOM, pack, pack_within};

@@ -32,7 +32,7 @@ use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, Outcome, Request, Signal};
-use roam_protocol::marshal::{NO_ROOM, Packet, Receipt};
+use roam_protocol::marshal::{NO_ROOM, Packet, Receipt, stdio};
 use roam_protocol::replay::Digest;
 use roam_protocol::usage::Usage;
 
@@ -291,11 +291,14 @@ impl Body {
         &mut self,
         tid: Pid,
         nr: u64,
-        args: [u64; 6],
+        mut args: [u64; 6],
         must_carry: bool,
     ) -> anyhow::Result<Option<(Packet, Receipt)>> {
         let tracee = self.tracee(tid)?;
         let memory = Window { thread: &tracee, regions: Some(&self.regions) };
+        if self.log.is_on() && stdio::sizes_buffer(nr, &args, &memory) {
+            args[5] = stdio::SIZES_BUFFER;
+        }
         match self.pack(nr, &args, memory, must_carry) {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
