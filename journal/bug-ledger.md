@@ -2,12 +2,13 @@
 
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
-| the 88 cases that failed at b1890f55 | 86 | 2 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 131 | 41 | the last lines of `tests/cases/unshown.txt` |
-| known before | 13, and 13 in part | 47 | 89 |
+| the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
+| found since, or second forms of those; fixes' own regressions included | 177 | 69 | the last lines of `tests/cases/unshown.txt` |
+| known before | 14, and 24 in part | 92 | 32 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
 What it takes to meet a bug, in the README's list, is model-labelled.
+What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths.md), [wrong answers](unreproduced-answers.md), [security and other promises](unreproduced-promises.md).
 
 ## The cases that failed at b1890f55
 | bug | state | test |
@@ -92,10 +93,10 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [drained-keeps-images](bugs/drained-keeps-images.md) | mended | `tests/cases/drained-keeps-images` |
 | [suspend-awaiting-upgrade](bugs/suspend-awaiting-upgrade.md) | mended | named in its file |
 | [any-address-setting](bugs/any-address-setting.md) | mended | `tests/cases/any-address-setting` |
-| [unforced-memory](bugs/unforced-memory.md) | open | `tests/cases/slow/unforced-memory` |
+| [unforced-memory](bugs/unforced-memory.md) | mended | `tests/cases/slow/unforced-memory` |
 | [clock-at-1970](bugs/clock-at-1970.md) | mended | `tests/cases/slow/clock-at-1970` |
 | [parents-pass-max-cores](bugs/parents-pass-max-cores.md) | mended | `tests/cases/parents-pass-max-cores` |
-| [sleepers-cost-owner](bugs/sleepers-cost-owner.md) | open | `tests/cases/sleepers-cost-owner` |
+| [sleepers-cost-owner](bugs/sleepers-cost-owner.md) | mended | `tests/cases/sleepers-cost-owner` |
 | [preloaded-thread-refused](bugs/preloaded-thread-refused.md) | mended | `tests/cases/preloaded-thread-refused` |
 | [nested-on-home](bugs/nested-on-home.md) | mended | `tests/cases/nested-on-home` |
 | [confined-link-loop](bugs/confined-link-loop.md) | mended | `tests/cases/confined-link-loop` |
@@ -107,52 +108,77 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [alarm-in-cut](bugs/alarm-in-cut.md) | mended | `tests/cases/alarm-in-cut` |
 | [alarm-just-before-timeout](bugs/alarm-just-before-timeout.md) | open | `tests/cases/alarm-just-before-timeout` |
 | [atomic-beside-script](bugs/atomic-beside-script.md) | mended | `tests/programs/regressions/atomic-beside-script.c` |
+| [became-read-only](bugs/became-read-only.md) | mended | `tests/cases/became-read-only` |
+| [blis-thread-count-ignored](bugs/own-thread-count-ignored.md) | mended | `tests/cases/blis-thread-count-ignored` |
 | [born-on-drained-host](bugs/born-on-drained-host.md) | open | `tests/cases/born-on-drained-host` |
+| [brake-blocked](bugs/brake-undoes-stop.md) | open | `tests/cases/brake-blocked` |
 | [brief-job-between-daemons](bugs/brief-job-between-daemons.md) | mended | `tests/cases/brief-job-between-daemons` |
 | [buffer-changed-in-read](bugs/buffer-changed-in-read.md) | mended | `tests/cases/buffer-changed-in-read` |
 | [buffer-lost-to-brk](bugs/buffer-lost-to-brk.md) | mended | `tests/cases/buffer-lost-to-brk` |
+| [buffer-mapped-in-read](bugs/buffer-changed-in-read.md) | open | `tests/programs/regressions/buffer-mapped-in-read.c` |
 | [cached-input-refuses-lease](bugs/cached-input-refuses-lease.md) | open | `tests/cases/cached-input-refuses-lease` |
 | [closed-folder-hides-link](bugs/closed-folder-hides-link.md) | mended | `tests/cases/closed-folder-hides-link` |
 | [closed-input-not-replayed](bugs/closed-input-not-replayed.md) | mended | `tests/cases/closed-input-not-replayed` |
 | [closed-read-faults](bugs/closed-read-faults.md) | mended | `tests/programs/regressions/closed-read-faults.c` |
 | [confined-late-lock](bugs/confined-late-lock.md) | open | `tests/cases/confined-late-lock` |
+| [confined-pipe-reader-missed](bugs/confined-pipe-reader-missed.md) | open | `tests/cases/confined-pipe-reader-missed` |
 | [confined-root-large-file](bugs/confined-root-large-file.md) | open | `tests/cases/confined-root-large-file` |
 | [confined-root-size-limit](bugs/confined-root-size-limit.md) | mended | `tests/cases/confined-root-size-limit` |
-| [confined-spawn-renices](bugs/confined-spawn-renices.md) | open | `tests/cases/confined-spawn-renices` |
+| [confined-spawn-renices](bugs/confined-spawn-renices.md) | mended | `tests/cases/confined-spawn-renices` |
 | [container-first-stops](bugs/container-first-stops.md) | mended | named in its file |
+| [copy-passes-size-limit](bugs/copy-passes-size-limit.md) | mended | `tests/cases/copy-passes-size-limit` |
 | [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | open | `tests/cases/cpu-limit-awaited-twice` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
+| [data-unspread-without-bpf](bugs/unspread-without-bpf.md) | open | `tests/cases/data-unspread-without-bpf` |
+| [deleted-input-closed-soon](bugs/deleted-input-lingers.md) | mended | `tests/cases/deleted-input-closed-soon` |
+| [deleted-input-lingers](bugs/deleted-input-lingers.md) | open | `tests/cases/deleted-input-lingers` |
+| [doctor-misses-answer-ports](bugs/doctor-misses-answer-ports.md) | mended | `tests/cases/doctor-misses-answer-ports` |
+| [doctor-passes-wrong-settings](bugs/doctor-passes-wrong-settings.md) | mended | `tests/cases/doctor-passes-wrong-settings` |
+| [doctor-waits-for-daemon](bugs/doctor-waits-for-daemon.md) | mended | `tests/cases/doctor-waits-for-daemon` |
 | [drain-beside-cut](bugs/drain-beside-cut.md) | mended | `tests/cases/drain-beside-cut` |
+| [drain-kills-large-child](bugs/drain-kills-large-child.md) | mended | `tests/cases/drain-kills-large-child` |
 | [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
 | [emulated-step-lost](bugs/emulated-step-lost.md) | mended | `tests/cases/emulated-step-lost` |
+| [encrypted-unmap-comes-home](bugs/encrypted-unmap-comes-home.md) | open | `tests/cases/encrypted-unmap-comes-home` |
 | [end-between-daemons](bugs/end-between-daemons.md) | mended | `tests/cases/end-between-daemons` |
 | [ended-last-digit](bugs/ended-last-digit.md) | mended | named in its file |
 | [enrolled-anew-strands-job](bugs/enrolled-anew-strands-job.md) | mended | `tests/cases/enrolled-anew-strands-job` |
-| [evacuated-in-fifo-open](bugs/evacuated-in-fifo-open.md) | open | `tests/cases/evacuated-in-fifo-open` |
+| [evacuated-at-queue](bugs/evacuated-in-fifo-open.md) | open | `tests/cases/evacuated-at-queue` |
+| [evacuated-in-fifo-open](bugs/evacuated-in-fifo-open.md) | mended | `tests/cases/evacuated-in-fifo-open` |
+| [exec-beside-slow-spawn](bugs/exec-beside-slow-spawn.md) | open | `tests/cases/exec-beside-slow-spawn` |
 | [first-step-lost](bugs/first-step-lost.md) | mended | `tests/cases/first-step-lost` |
 | [flagged-write-cut-short](bugs/flagged-write-cut-short.md) | mended | `tests/cases/flagged-write-cut-short` |
-| [forks-beside-cut](bugs/forks-beside-cut.md) | open | `tests/cases/forks-beside-cut` |
-| [growth-beside-hung-daemon](bugs/growth-beside-hung-daemon.md) | open | `tests/cases/growth-beside-hung-daemon` |
+| [flagged-write-to-server](bugs/flagged-write-cut-short.md) | open | `tests/cases/flagged-write-to-server` |
+| [forks-beside-cut](bugs/forks-beside-cut.md) | mended | `tests/cases/forks-beside-cut` |
+| [growth-after-upgrade](bugs/growth-after-upgrade.md) | mended | `tests/cases/growth-after-upgrade` |
+| [growth-beside-hung-daemon](bugs/growth-beside-hung-daemon.md) | mended | `tests/cases/growth-beside-hung-daemon` |
 | [growth-without-daemon](bugs/growth-without-daemon.md) | mended | `tests/cases/growth-without-daemon` |
 | [heir-reads-commands](bugs/heir-reads-commands.md) | mended | `tests/cases/heir-reads-commands` |
 | [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | mended | `tests/cases/held-dies-of-real-time` |
-| [held-ignorer-terminated](bugs/held-ignorer-terminated.md) | open | `tests/cases/held-ignorer-terminated` |
+| [held-ignorer-terminated](bugs/held-ignorer-terminated.md) | mended | `tests/cases/held-ignorer-terminated` |
 | [held-takes-other-code](bugs/held-takes-other-code.md) | mended | `tests/cases/held-takes-other-code` |
 | [holders-without-daemon](bugs/holders-without-daemon.md) | mended | `tests/cases/holders-without-daemon` |
 | [ignored-outlives-exec](bugs/ignored-outlives-exec.md) | mended | `tests/programs/regressions/ignored-outlives-exec.c` |
+| [input-beside-lease](bugs/closed-input-not-replayed.md) | open | `tests/cases/input-beside-lease` |
 | [interrupted-direct-read](bugs/interrupted-direct-read.md) | mended | named in its file |
 | [join-loses-answer](bugs/join-loses-answer.md) | mended | `tests/cases/join-loses-answer` |
 | [kill-after-upgrade](bugs/kill-after-upgrade.md) | mended | `tests/cases/kill-after-upgrade` |
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
+| [large-private-map-kills](bugs/large-private-map-kills.md) | open | `tests/cases/large-private-map-kills` |
+| [large-write-fills-home](bugs/large-write-fills-home.md) | open | `tests/cases/large-write-fills-home` |
 | [late-child-survives](bugs/late-child-survives.md) | mended | `tests/cases/late-child-survives` |
 | [late-growers-fill-home](bugs/late-growers-fill-home.md) | mended | `tests/cases/late-growers-fill-home` |
+| [later-queued-signal-wins](bugs/later-signal-wins.md) | open | `tests/programs/regressions/later-queued-signal-wins.c` |
 | [later-signal-wins](bugs/later-signal-wins.md) | mended | `tests/cases/later-signal-wins` |
 | [lent-page-left-behind](bugs/lent-page-left-behind.md) | open | `tests/cases/lent-page-left-behind` |
 | [link-awaits-top-link](bugs/link-awaits-top-link.md) | mended | `tests/cases/link-awaits-top-link` |
+| [link-in-renamed-folder](bugs/confined-link-lock.md) | open | `tests/cases/link-in-renamed-folder` |
+| [locked-folder-still-read](bugs/locked-folder-still-read.md) | mended | `tests/cases/locked-folder-still-read` |
 | [locked-memory-kills](bugs/locked-memory-kills.md) | mended | `tests/cases/locked-memory-kills` |
-| [locked-zeros-not-resident](bugs/locked-zeros-not-resident.md) | open | `tests/cases/locked-zeros-not-resident` |
+| [locked-zeros-not-resident](bugs/locked-zeros-not-resident.md) | mended | `tests/cases/locked-zeros-not-resident` |
 | [long-losses-forgotten](bugs/long-losses-forgotten.md) | mended | `tests/cases/long-losses-forgotten` |
+| [long-socket-hosts-nothing](bugs/long-socket-hosts-nothing.md) | mended | `tests/cases/long-socket-hosts-nothing` |
 | [loss-hidden-by-reload](bugs/loss-hidden-by-reload.md) | mended | `tests/cases/loss-hidden-by-reload` |
 | [loss-told-in-output](bugs/loss-told-in-output.md) | mended | `tests/cases/loss-told-in-output` |
 | [losses-left-out](bugs/losses-left-out.md) | mended | `tests/cases/losses-left-out` |
@@ -161,28 +187,39 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [low-water-cut-short](bugs/low-water-cut-short.md) | mended | `tests/cases/low-water-cut-short` |
 | [low-water-recvmsg](bugs/low-water-recvmsg.md) | mended | `tests/cases/low-water-recvmsg` |
 | [low-water-through-stop](bugs/low-water-through-stop.md) | mended | `tests/cases/low-water-through-stop` |
+| [low-water-with-control](bugs/low-water-recvmsg.md) | open | `tests/programs/regressions/low-water-with-control.c` |
 | [machine-preloads-thread](bugs/machine-preloads-thread.md) | open | `tests/cases/machine-preloads-thread` |
-| [manual-short-tasks-pass-limit](bugs/manual-short-tasks-pass-limit.md) | open | `tests/cases/manual-short-tasks-pass-limit` |
+| [manual-commands-crawl](bugs/manual-commands-crawl.md) | open | `tests/cases/manual-commands-crawl` |
+| [manual-short-tasks-pass-limit](bugs/manual-short-tasks-pass-limit.md) | mended | `tests/cases/manual-short-tasks-pass-limit` |
 | [many-losses](bugs/many-losses.md) | mended | `tests/cases/many-losses` |
+| [many-small-maps-on-server](bugs/many-small-maps-on-server.md) | open | `tests/cases/many-small-maps-on-server` |
+| [mapping-pool-stays-home](bugs/reading-pool-stays-home.md) | open | `tests/cases/mapping-pool-stays-home` |
 | [memory-holder-leaves](bugs/memory-holder-leaves.md) | mended | `tests/cases/memory-holder-leaves` |
-| [memory-holder-leaves-first](bugs/memory-holder-leaves-first.md) | open | `tests/cases/memory-holder-leaves-first` |
+| [memory-holder-leaves-first](bugs/memory-holder-leaves-first.md) | mended | `tests/cases/memory-holder-leaves-first` |
 | [memory-holder-unsearched](bugs/memory-holder-unsearched.md) | mended | `tests/cases/memory-holder-unsearched` |
 | [memory-reached-unseen](bugs/memory-reached-unseen.md) | mended | `tests/cases/memory-reached-unseen` |
 | [mergeable-hangs-move](bugs/mergeable-hangs-move.md) | mended | `tests/cases/mergeable-hangs-move` |
 | [metrics-miss-users](bugs/metrics-miss-users.md) | mended | `tests/cases/metrics-miss-users` |
+| [more-cores-than-cpus](bugs/topology-not-copied.md) | open | `tests/cases/more-cores-than-cpus` |
 | [move-undoes-requeue](bugs/move-undoes-requeue.md) | open | `tests/cases/move-undoes-requeue` |
 | [moved-cuts-linger](bugs/moved-cuts-linger.md) | mended | `tests/cases/moved-cuts-linger` |
 | [moved-in-fifo-open](bugs/moved-in-fifo-open.md) | mended | `tests/cases/moved-in-fifo-open` |
+| [moved-in-populate](bugs/populated-map-kills.md) | open | `tests/cases/moved-in-populate` |
 | [moved-loses-message](bugs/moved-loses-message.md) | mended | `tests/cases/moved-loses-message` |
 | [moved-read-skips-call](bugs/moved-read-skips-call.md) | mended | named in its file |
 | [moved-state-ends-job](bugs/moved-state-ends-job.md) | mended | `tests/cases/moved-state-ends-job` |
-| [name-twice-after-restore](bugs/name-twice-after-restore.md) | open | `tests/cases/name-twice-after-restore` |
-| [needless-return-kills](bugs/needless-return-kills.md) | open | `tests/cases/needless-return-kills` |
+| [name-twice-after-restore](bugs/name-twice-after-restore.md) | mended | `tests/cases/name-twice-after-restore` |
+| [name-twice-among-many](bugs/name-twice-among-many.md) | open | `tests/cases/name-twice-among-many` |
+| [name-twice-with-no-witness](bugs/name-twice-after-restore.md) | open | `tests/cases/name-twice-with-no-witness` |
+| [needless-return-kills](bugs/needless-return-kills.md) | mended | `tests/cases/needless-return-kills` |
+| [nested-run-stays-home](bugs/nested-run-stays-home.md) | mended | `tests/cases/nested-run-stays-home` |
 | [nested-site-defaults](bugs/nested-site-defaults.md) | mended | `tests/cases/nested-site-defaults` |
 | [nested-without-environment](bugs/nested-without-environment.md) | mended | `tests/cases/nested-without-environment` |
 | [noexec-map-kills](bugs/noexec-map-kills.md) | mended | `tests/cases/noexec-map-kills` |
-| [old-address-taken](bugs/old-address-taken.md) | open | `tests/cases/old-address-taken` |
+| [numexpr-thread-count-ignored](bugs/own-thread-count-ignored.md) | open | `tests/cases/numexpr-thread-count-ignored` |
+| [old-address-taken](bugs/old-address-taken.md) | mended | `tests/cases/old-address-taken` |
 | [one-use-handler-at-image](bugs/one-use-handler-at-image.md) | mended | `tests/cases/one-use-handler-at-image` |
+| [outgrown-part-without-daemon](bugs/growth-without-daemon.md) | open | `tests/cases/outgrown-part-without-daemon` |
 | [own-sigio-late](bugs/own-sigio-late.md) | mended | `tests/cases/own-sigio-late` |
 | [owner-without-daemon](bugs/owner-without-daemon.md) | mended | `tests/cases/owner-without-daemon` |
 | [paused-guest-gets-no-image](bugs/paused-guest-gets-no-image.md) | mended | `tests/cases/paused-guest-gets-no-image` |
@@ -191,14 +228,21 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [populated-map-changes](bugs/populated-map-changes.md) | mended | `tests/cases/populated-map-changes` |
 | [populated-map-kills](bugs/populated-map-kills.md) | mended | `tests/cases/populated-map-kills` |
 | [preload-lost-in-upgrade](bugs/preload-lost-in-upgrade.md) | mended | none; checked by hand |
+| [queued-signal-kills-child](bugs/late-child-survives.md) | open | `tests/programs/regressions/queued-signal-kills-child.c` |
+| [quick-owner-without-daemon](bugs/owner-without-daemon.md) | open | `tests/cases/quick-owner-without-daemon` |
 | [random-threads-differ](bugs/random-threads-differ.md) | open | none |
 | [random-under-timer](bugs/random-under-timer.md) | mended | `tests/cases/random-under-timer` |
 | [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
 | [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
 | [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
 | [reading-pool-stays-home](bugs/reading-pool-stays-home.md) | mended | `tests/cases/reading-pool-stays-home` |
+| [real-time-kill-after-upgrade](bugs/kill-after-upgrade.md) | open | `tests/cases/real-time-kill-after-upgrade` |
+| [recovery-after-upgrade](bugs/recovery-after-upgrade.md) | mended | `tests/cases/recovery-after-upgrade` |
+| [recovery-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | open | `tests/cases/recovery-undoes-requeue` |
 | [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
 | [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
+| [reload-loses-metrics](bugs/reload-loses-metrics.md) | mended | `tests/cases/reload-loses-metrics` |
+| [reload-moves-socket](bugs/reload-moves-socket.md) | mended | `tests/cases/reload-moves-socket` |
 | [reload-of-comment-fails](bugs/reload-of-comment-fails.md) | mended | `tests/cases/reload-of-comment-fails` |
 | [reload-wakes-guests](bugs/reload-wakes-guests.md) | mended | `tests/cases/reload-wakes-guests` |
 | [reload-while-disk-full](bugs/reload-while-disk-full.md) | mended | `tests/cases/reload-while-disk-full` |
@@ -207,61 +251,91 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [renewed-pool-stays-home](bugs/renewed-pool-stays-home.md) | mended | `tests/cases/renewed-pool-stays-home` |
 | [replay-differs-at-fcntl](bugs/replay-differs-at-fcntl.md) | mended | named in its file |
 | [resized-joblib-hangs](bugs/resized-joblib-hangs.md) | open | `tests/cases/resized-joblib-hangs` |
-| [restore-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/restore-revives-token` |
+| [restart-moves-socket](bugs/reload-moves-socket.md) | open | `tests/cases/restart-moves-socket` |
+| [restore-revives-token](bugs/restore-revives-token.md) | mended | `tests/cases/restore-revives-token` |
+| [restored-doctor-passes](bugs/restored-doctor-passes.md) | mended | `tests/cases/restored-doctor-passes` |
 | [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
 | [return-to-filled-tmpfs](bugs/return-to-filled-tmpfs.md) | open | `tests/cases/return-to-filled-tmpfs` |
 | [return-to-full-tmpfs](bugs/return-to-full-tmpfs.md) | mended | `tests/cases/return-to-full-tmpfs` |
 | [revoke-hits-old-key](bugs/revoke-hits-old-key.md) | mended | `tests/cases/revoke-hits-old-key` |
 | [revoked-joins-in-vain](bugs/revoked-joins-in-vain.md) | mended | `tests/cases/revoked-joins-in-vain` |
+| [revoked-pending-key](bugs/revoked-pending-key.md) | mended | `tests/cases/revoked-pending-key` |
 | [revoked-still-missed](bugs/revoked-still-missed.md) | mended | `tests/cases/revoked-still-missed` |
-| [revoked-witness](bugs/revoked-witness.md) | open | `tests/cases/revoked-witness` |
+| [revoked-witness](bugs/revoked-witness.md) | mended | `tests/cases/revoked-witness` |
 | [rewound-after-log-grew](bugs/rewound-after-log-grew.md) | open | `tests/cases/rewound-after-log-grew` |
 | [rewound-after-many-stats](bugs/rewound-after-many-stats.md) | mended | `tests/cases/rewound-after-many-stats` |
 | [rewound-after-rename](bugs/rewound-after-rename.md) | mended | `tests/cases/rewound-after-rename` |
 | [rewound-after-seek](bugs/rewound-after-seek.md) | mended | `tests/cases/rewound-after-seek` |
-| [rewound-after-two-lengths](bugs/rewound-after-two-lengths.md) | open | `tests/cases/rewound-after-two-lengths` |
-| [rewound-append-hides-write](bugs/rewound-append-hides-write.md) | open | `tests/cases/rewound-append-hides-write` |
-| [rewound-beside-growing-log](bugs/rewound-beside-growing-log.md) | mended | `tests/cases/rewound-beside-growing-log` |
-| [rewound-later-length](bugs/rewound-later-length.md) | open | `tests/cases/rewound-later-length` |
+| [rewound-after-two-lengths](bugs/rewound-after-two-lengths.md) | mended | `tests/cases/rewound-after-two-lengths` |
+| [rewound-append-hides-write](bugs/rewound-append-hides-write.md) | mended | `tests/cases/rewound-append-hides-write` |
+| [rewound-asked-twice](bugs/rewound-asked-twice.md) | mended | `tests/cases/rewound-asked-twice` |
+| [rewound-beside-growing-log](bugs/rewound-beside-growing-log.md) | open | `tests/cases/rewound-beside-growing-log` |
+| [rewound-file-appears](bugs/rewound-file-appears.md) | open | `tests/cases/rewound-file-appears` |
+| [rewound-in-wait](bugs/rewound-in-wait.md) | open | `tests/cases/rewound-in-wait` |
+| [rewound-later-length](bugs/rewound-later-length.md) | mended | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |
-| [rewound-other-answer](bugs/rewound-other-answer.md) | open | `tests/cases/rewound-other-answer` |
+| [rewound-other-answer](bugs/rewound-other-answer.md) | mended | `tests/cases/rewound-other-answer` |
 | [rewound-other-library](bugs/rewound-other-library.md) | mended | `tests/cases/rewound-other-library` |
 | [rewound-other-link](bugs/rewound-other-link.md) | mended | `tests/cases/rewound-other-link` |
 | [rewound-other-mapping](bugs/rewound-other-mapping.md) | mended | `tests/cases/rewound-other-mapping` |
+| [rewound-other-mode](bugs/rewound-other-mode.md) | open | `tests/cases/rewound-other-mode` |
 | [rewound-other-status](bugs/rewound-other-status.md) | mended | `tests/cases/rewound-other-status` |
+| [rewound-other-store](bugs/rewound-other-store.md) | open | `tests/cases/rewound-other-store` |
 | [rewound-own-rename](bugs/rewound-own-rename.md) | mended | `tests/cases/rewound-own-rename` |
 | [rewound-own-write](bugs/rewound-own-write.md) | mended | `tests/cases/rewound-own-write` |
 | [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
+| [rewound-renamed-status](bugs/rewound-renamed-status.md) | open | `tests/cases/rewound-renamed-status` |
+| [rewound-shared-output](bugs/rewound-shared-output.md) | mended | `tests/cases/rewound-shared-output` |
 | [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
+| [rewound-stored-file-written](bugs/rewound-stored-file-written.md) | open | `tests/cases/rewound-stored-file-written` |
 | [second-kill-crawls](bugs/second-kill-crawls.md) | open | `tests/cases/second-kill-crawls` |
-| [second-pool-out-of-step](bugs/second-pool-out-of-step.md) | open | `tests/cases/second-pool-out-of-step` |
+| [second-pool-out-of-step](bugs/second-pool-out-of-step.md) | mended | `tests/cases/second-pool-out-of-step` |
 | [settings-misread](bugs/settings-misread.md) | mended | `tests/cases/settings-misread` |
 | [settings-out-of-reach](bugs/settings-out-of-reach.md) | mended | `tests/cases/settings-out-of-reach` |
 | [shared-advice-stays](bugs/shared-advice-stays.md) | mended | `tests/cases/shared-advice-stays` |
 | [shared-folder-loses-files](bugs/shared-folder-loses-files.md) | mended | `tests/cases/shared-folder-loses-files` |
 | [shared-pages-not-resident](bugs/shared-pages-not-resident.md) | open | `tests/cases/shared-pages-not-resident` |
 | [shared-sleep-ends-early](bugs/shared-sleep-ends-early.md) | mended | `tests/cases/shared-sleep-ends-early` |
+| [shared-store-keeps-time](bugs/shared-store-keeps-time.md) | mended | `tests/programs/regressions/shared-store-keeps-time.c` |
 | [shutdown-asks-unreachable](bugs/shutdown-asks-unreachable.md) | mended | `tests/cases/shutdown-asks-unreachable` |
 | [shutdown-beside-cut](bugs/shutdown-beside-cut.md) | mended | `tests/cases/shutdown-beside-cut` |
+| [shutdown-beside-dead-server](bugs/shutdown-beside-hung-server.md) | open | `tests/cases/shutdown-beside-dead-server` |
 | [shutdown-beside-hung-server](bugs/shutdown-beside-hung-server.md) | mended | `tests/cases/shutdown-beside-hung-server` |
 | [shutdown-gives-up-early](bugs/shutdown-gives-up-early.md) | mended | `tests/cases/shutdown-gives-up-early` |
+| [shutdown-in-upgrade](bugs/shutdown-in-upgrade.md) | open | `tests/cases/shutdown-in-upgrade` |
 | [shutdown-misses-room](bugs/shutdown-misses-room.md) | mended | `tests/cases/slow/shutdown-misses-room` |
-| [shutdown-of-growing-family](bugs/shutdown-of-growing-family.md) | open | `tests/cases/shutdown-of-growing-family` |
-| [shutdown-takes-last-image](bugs/shutdown-takes-last-image.md) | open | `tests/cases/shutdown-takes-last-image` |
+| [shutdown-of-growing-family](bugs/shutdown-of-growing-family.md) | mended | `tests/cases/shutdown-of-growing-family` |
+| [shutdown-of-large-family](bugs/shutdown-of-growing-family.md) | mended | `tests/cases/shutdown-of-large-family` |
+| [shutdown-takes-last-image](bugs/shutdown-takes-last-image.md) | mended | `tests/cases/shutdown-takes-last-image` |
 | [shutdown-without-home-daemon](bugs/shutdown-without-home-daemon.md) | mended | `tests/cases/shutdown-without-home-daemon` |
-| [shutdown-without-host-daemon](bugs/shutdown-without-host-daemon.md) | open | `tests/cases/shutdown-without-host-daemon` |
+| [shutdown-without-host-daemon](bugs/shutdown-without-host-daemon.md) | mended | `tests/cases/shutdown-without-host-daemon` |
+| [shutdown-without-small-homes-daemon](bugs/shutdown-without-home-daemon.md) | open | `tests/cases/shutdown-without-small-homes-daemon` |
 | [shutdowns-together](bugs/shutdowns-together.md) | mended | `tests/cases/shutdowns-together` |
 | [site-read-only-wins](bugs/site-read-only-wins.md) | mended | `tests/cases/site-read-only-wins` |
+| [snapshot-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/snapshot-revives-token` |
 | [sparse-map-fills-tmpfs](bugs/sparse-map-fills-tmpfs.md) | mended | `tests/cases/sparse-map-fills-tmpfs` |
+| [sparse-map-takes-room](bugs/sparse-map-fills-tmpfs.md) | open | `tests/cases/sparse-map-takes-room` |
+| [stand-in-at-first-move](bugs/stand-in-at-first-move.md) | open | `tests/cases/stand-in-at-first-move` |
+| [stand-in-at-new-pipe](bugs/stand-in-at-new-pipe.md) | mended | `tests/cases/stand-in-at-new-pipe` |
+| [stand-in-in-shutdown](bugs/stand-in-at-new-pipe.md) | open | `tests/cases/stand-in-in-shutdown` |
+| [stand-in-lacks-descriptors](bugs/stand-in-lacks-descriptors.md) | mended | `tests/cases/stand-in-lacks-descriptors` |
+| [stand-in-outlives-reader](bugs/stand-in-outlives-reader.md) | mended | `tests/cases/stand-in-outlives-reader` |
 | [stays-on-disk-without-daemon](bugs/stays-on-disk-without-daemon.md) | mended | `tests/cases/stays-on-disk-without-daemon` |
 | [stop-timer-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | mended | `tests/cases/stop-timer-undoes-requeue` |
 | [stuck-on-full-disk](bugs/stuck-on-full-disk.md) | mended | `tests/cases/stuck-on-full-disk` |
+| [third-pool-out-of-step](bugs/third-pool-out-of-step.md) | open | `tests/cases/third-pool-out-of-step` |
 | [thread-reads-uncounted](bugs/thread-reads-uncounted.md) | open | `tests/cases/thread-reads-uncounted` |
 | [too-many-threads-stall](bugs/too-many-threads-stall.md) | mended | `tests/cases/too-many-threads-stall` |
 | [topology-not-copied](bugs/topology-not-copied.md) | mended | `tests/cases/topology-not-copied` |
+| [turns-leave-too-little](bugs/late-growers-fill-home.md) | open | `tests/cases/turns-leave-too-little` |
+| [unawaited-outage-waits](bugs/unawaited-outage-waits.md) | open | `tests/cases/unawaited-outage-waits` |
 | [unfinished-on-full-disk](bugs/unfinished-on-full-disk.md) | mended | `tests/cases/unfinished-on-full-disk` |
+| [unmapped-on-server](bugs/server-store-in-private-map.md) | mended | `tests/cases/unmapped-on-server` |
+| [unmet-member-not-revoked](bugs/unmet-member-not-revoked.md) | open | `tests/cases/unmet-member-not-revoked` |
+| [unprotect-goes-home](bugs/unprotect-goes-home.md) | open | `tests/cases/unprotect-goes-home` |
 | [unreachable-relay](bugs/unreachable-relay.md) | mended | `tests/cases/unreachable-relay` |
 | [unrewound-same-input](bugs/unrewound-same-input.md) | mended | `tests/cases/unrewound-same-input` |
+| [unspread-without-bpf](bugs/unspread-without-bpf.md) | mended | `tests/cases/unspread-without-bpf` |
 | [users-limits-overlap](bugs/users-limits-overlap.md) | mended | named in its file |
 | [vectored-write-in-pieces](bugs/vectored-write-in-pieces.md) | mended | `tests/cases/vectored-write-in-pieces` |
 | [vfork-first-outlives-term](bugs/vfork-first-outlives-term.md) | open | `tests/cases/vfork-first-outlives-term` |
@@ -275,158 +349,159 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | [wake-overtakes-signal](bugs/wake-overtakes-signal.md) | mended | `tests/cases/wake-overtakes-signal` |
 | [wide-job-writes](bugs/wide-job-writes.md) | mended | `tests/cases/wide-job-writes` |
 | [woken-home-leaves-bodies](bugs/woken-home-leaves-bodies.md) | mended | `tests/cases/woken-home-leaves-bodies` |
+| [write-through-stop](bugs/low-water-through-stop.md) | open | `tests/programs/regressions/write-through-stop.c` |
 | [writev-sends-changed-vector](bugs/writev-sends-changed-vector.md) | mended | `tests/cases/writev-sends-changed-vector` |
 
 ## Known before
 | ID | what goes wrong | state | test | journal |
 |---|---|---|---|---|
 | K1 | Under `--recover`, a process with racing threads stood still, listed as recovering, 120 s after the last fault. Its fifth replay's host had been paused for 3.9 s | mended | `paused-replay-hangs` | [entry](outside-check.md) |
-| K2 | A replay under a flood of stops had not ended after 35 s; such a flood can also cost the recovery | open; no new attempt | none yet | [entry](bugs/stopped-replay.md) |
-| K3 | A racing process that cannot be rewound is replayed for up to many minutes before it ends | open; no new attempt | `printing-threads-lost` | [entry](cause-racing-threads.md) |
+| K2 | A replay under a flood of stops had not ended after 35 s; such a flood can also cost the recovery | open; not reproduced | none yet | [entry](bugs/stopped-replay.md) |
+| K3 | A racing process that cannot be rewound is replayed for up to many minutes before it ends | mended in part; the known issues have the rest | `printing-threads-lost`, `racing-replay-gives-up` | [entry](cause-racing-threads.md) |
 | K4 | A wide joblib pool prints its result and never ends | open; an attempt failed | `joblib-exit-hangs` | [entry](bugs/joblib-exit-hangs.md) |
-| K5 | A Python pool of 4,800 workers had not ended 250 s after its result. The likely cause is mended, and that size not tried again | open; no new attempt | none yet | [entry](bugs/wide-pool-exit.md) |
+| K5 | A Python pool of 4,800 workers had not ended 250 s after its result. The likely cause is mended, and that size not tried again | open; not reproduced | none yet | [entry](bugs/wide-pool-exit.md) |
 | K6 | A held process that grows gets few turns or none, and whatever waits for it waits too | mended in part; the known issues have the rest | `largest-growers-wait` | [entry](bugs/large-growers-wait.md) |
 | K7 | A process that needs more than home grants is held for as long as siblings of over 64 MB compute | mended | `full-beside-large-spinner` | [entry](bugs/full-beside-spinner.md) |
-| K8 | A process that must come home for a call waits long if the siblings that fill home cannot leave | open; no new attempt | none yet | [entry](bugs/no-changing-places.md) |
-| K9 | On a full home a held process runs a handler only for a repeated signal, and acts on it only once released | open; no new attempt | none yet | [entry](bugs/slow-ctrl-c.md) |
-| K10 | Ctrl-C can hang a Python pool whose workers wait for its lock; a survivor takes its next semaphore a second late | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
+| K8 | A process that must come home for a call waits long if the siblings that fill home cannot leave | open; no new attempt | `pinned-sibling-fills-home` | [entry](bugs/no-changing-places.md) |
+| K9 | On a full home a held process runs a handler only for a repeated signal, and acts on it only once released | open; no new attempt | `repeated-signal-while-held` | [entry](bugs/slow-ctrl-c.md) |
+| K10 | Ctrl-C can hang a Python pool whose workers wait for its lock; a survivor takes its next semaphore a second late | open; no new attempt | `ctrl-c-delays-survivor` | [entry](cause-delayed-interrupts.md) |
 | K11 | A fatal signal waits for a hung server or disk if the parent is outside the job, in another PID namespace, or a vfork parent | open; argued incurable | `hung-first-process` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
 | K12 | The same if the parent has an `io_uring` | open; argued incurable | `hung-child-ring` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
 | K13 | A return home waits for a hung server for a page that the process has already changed | open; no new attempt | `hung-server-return` | [entry](bugs/hung-server-return.md) |
-| K14 | The keeper's read of `/proc/PID` waits for a lock that a process holds while its server hangs, and the whole job with it | open; no new attempt | none yet | [entry](bugs/look-memory-hangs.md) |
-| K15 | A snapshot's closes wait for a hung FUSE server, and so do the forks that are about to leave | open; no new attempt | none yet | [entry](families.md) |
-| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | mended in part; the known issues have the rest | `hung-disk-link` | [entry](bugs/stalled-home-disk.md) |
-| K17 | A runner waits for its host's disk through a page fault | open; no new attempt | none yet | [entry](bugs/host-disk-stall.md) |
+| K14 | The keeper's read of `/proc/PID` waits for a lock that a process holds while its server hangs, and the whole job with it | open; not reproduced | none yet | [entry](bugs/look-memory-hangs.md) |
+| K15 | A snapshot's closes wait for a hung FUSE server, and so do the forks that are about to leave | open; no new attempt | `hung-server-snapshot` | [entry](families.md) |
+| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | mended in part; the known issues have the rest | `hung-disk-link`, `hung-program-at-home` | [entry](bugs/stalled-home-disk.md) |
+| K17 | A runner waits for its host's disk through a page fault | open; no new attempt | `hung-program-on-host` | [entry](bugs/host-disk-stall.md) |
 | K18 | A hung disk under `/etc/roam` lets no job begin | mended | `hung-identity-at-start` | [entry](daemon-limits.md) |
 | K19 | Under `--on` or `--shuffle` a new program waits 15 s if home's daemon is killed while it asks for room. So can a recovery | mended | `start-waits-for-daemon` | [entry](outside-check.md) |
 | K20 | If every other node goes down at once, home takes that for its own outage and replays nothing for `outage_seconds` | open; no new attempt | `all-hosts-crash` | [entry](rejoining.md) |
 | K21 | While a crashed home stays down, its frozen bodies stay on hosts for 16 hours and delay an upgrade | open; no new attempt | `crashed-home-leaves-bodies` | [entry](rejoining.md) |
-| K22 | On an overloaded host with some fifty jobs the daemon answers nothing for 10 s, and a move fails | open; no new attempt | none yet | [entry](bugs/cut-source-set-up.md) |
+| K22 | On an overloaded host with some fifty jobs the daemon answers nothing for 10 s, and a move fails | open; not reproduced | none yet | [entry](bugs/cut-source-set-up.md) |
 | K23 | An owner who takes memory faster than the disk writes gets guests killed, on a host without swap | open; argued incurable | `fast-owner` | [entry](cause-owner-outruns-disk.md) |
 | K24 | A guest dies for any owner who fills a host whose disk is full, whose cache and state are on tmpfs, or whose overcommit is strict | open; no new attempt | `owner-beside-full-disk` | [entry](bugs/strict-overcommit.md) |
-| K25 | Several jobs of one user that grow faster than the daemon reacts get another of his guests killed | open; no new attempt | none yet | [entry](memory.md) |
-| K26 | Several jobs' calls of over 16 MB at one moment, or a replay, fill a host, and a guest is killed | open; no new attempt | none yet | [entry](bugs/big-call-kills.md) |
-| K27 | Guests grow into the room of a template or an image that is on its way, and one is killed | open; no new attempt | none yet | [entry](bugs/crowded-arrival.md) |
+| K25 | Several jobs of one user that grow faster than the daemon reacts get another of his guests killed | open; not reproduced | none yet | [entry](memory.md) |
+| K26 | Several jobs' calls of over 16 MB at one moment, or a replay, fill a host, and a guest is killed | open; no new attempt | `big-call-in-replay` | [entry](bugs/big-call-kills.md) |
+| K27 | Guests grow into the room of a template or an image that is on its way, and one is killed | open; not reproduced | none yet | [entry](bugs/crowded-arrival.md) |
 | K28 | A host of 1 GB ran out of memory in 1 of 240 simulated storms. Not looked into | open; no new attempt | none yet | [entry](cause-stuck-moves.md) |
 | K29 | Memory that is filled inside a call (reads under 16 MB, `mlock`, `MADV_POPULATE_WRITE`, tmpfs) is not braked, and can fill home. Nor is any without BPF, after a set-uid program or with SIGCONT pending | open; no new attempt | `filled-inside-call` | [entry](cause-unbraked-growth.md) |
-| K30 | Three jobs that grow at once beside late keepers fill their home | open; no new attempt | none yet | [entry](cause-unbraked-growth.md) |
-| K31 | Jobs that have filled their home wait a minute for each other, and then the kernel may kill a process | open; no new attempt | none yet | [entry](bugs/packed-home-kills.md) |
-| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | mended in part; the known issues have the rest | `ordered-return-kills` | [entry](bugs/grown-in-return.md) |
-| K33 | A process whose call works only at home comes there whatever its size | mended in part; the known issues have the rest | `needed-home-too-small` | [entry](cause-signal-storm-away.md) |
+| K30 | Three jobs that grow at once beside late keepers fill their home | open; no new attempt | `late-keepers` | [entry](cause-unbraked-growth.md) |
+| K31 | Jobs that have filled their home wait a minute for each other, and then the kernel may kill a process | open; no new attempt | `second-job-kills-later` | [entry](bugs/packed-home-kills.md) |
+| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | mended in part; the known issues have the rest | `ordered-return-kills`, `shuffled-return-kills` | [entry](bugs/grown-in-return.md) |
+| K33 | A process whose call works only at home comes there whatever its size | mended in part; the known issues have the rest | `needed-home-too-small`, `return-beside-other-programs` | [entry](cause-signal-storm-away.md) |
 | K34 | A guest's stores and small reads fill home with shared memory unseen | open; no new attempt | `shared-reads-fill-home` | [entry](bugs/shared-growth-kills.md) |
 | K35 | Blocked writes of up to 2 MB, `sendmsg`, and writes to a terminal keep whole copies at home | open; no new attempt | `blocked-messages-fill-home` | [entry](bugs/blocked-writes-fill-home.md) |
-| K36 | The keeper's memory has no limit for a whole job: 64 MB for each process that is moved in a read | open; no new attempt | none yet | [entry](bugs/big-reads.md) |
+| K36 | The keeper's memory has no limit for a whole job: 64 MB for each process that is moved in a read | open; no new attempt | `moved-reads-fill-home` | [entry](bugs/big-reads.md) |
 | K37 | A hard limit on memory that is lowered from outside ends a guest by SIGPWR, if root lacks `CAP_SYS_RESOURCE` | open; argued incurable | `limited-from-shell` | [entry](cause-limits-of-two-kernels.md) |
-| K38 | So does a hard limit on descriptors at or below a number that the host has just given | open; no new attempt | none yet | [entry](cause-opens-seen-from-outside.md) |
-| K39 | A guest can pass home's `max_map_count` or strict overcommit, and then cannot come back | open; no new attempt | none yet | [entry](cause-limits-of-two-kernels.md) |
-| K40 | A held process dies of a signal that it would natively have handled, if it needs over 100 ms of CPU time to set the handler, first sleeps or reads a pipe or a new file, or the signal is a real-time one | mended in part; the known issues have the rest | `held-sleeper-dies` | [entry](cause-debt-by-the-clock.md) |
+| K38 | So does a hard limit on descriptors at or below a number that the host has just given | open; no new attempt | `limit-below-deferred-open` | [entry](cause-opens-seen-from-outside.md) |
+| K39 | A guest can pass home's `max_map_count` or strict overcommit, and then cannot come back | open; no new attempt | `mappings-pass-home` | [entry](cause-limits-of-two-kernels.md) |
+| K40 | A held process dies of a signal that it would natively have handled, if it needs over 100 ms of CPU time to set the handler, first sleeps or reads a pipe or a new file, or the signal is a real-time one | mended in part; the known issues have the rest | `held-sleeper-dies`, `held-in-long-queue-dies`, `held-under-limit-dies` | [entry](cause-debt-by-the-clock.md) |
 | K41 | A child's exit signal can end or stop its own job's keeper | mended | `exit-signal-kills` | [entry](bugs/exit-signal.md) |
-| K42 | When a node's address changes, the processes on it or away from it are lost | mended in part; the known issues have the rest | `address-change-kills` | [entry](desktops.md) |
-| K43 | A home that is suspended for over 10 minutes loses its guests, without `--recover` | mended in part; the known issues have the rest | `long-suspend` | [entry](desktops.md) |
+| K42 | When a node's address changes, the processes on it or away from it are lost | mended | `address-change-kills`, `old-address-taken` | [entry](desktops.md) |
+| K43 | A home that is suspended for over 10 minutes loses its guests, without `--recover` | mended in part; the known issues have the rest | `long-suspend`, `unannounced-suspend` | [entry](desktops.md) |
 | K44 | Under `--recover` a starved runner digests a large call in one go, and could be taken for silent | mended | `large-digest` | [entry](cause-large-calls-copied-whole.md) |
-| K45 | A store from outside the job shows only once its writer has closed the file: on overlayfs, under `/usr`, without BPF, or in a large file on tmpfs | open; no new attempt | none: two tries on overlayfs did not show it | [entry](cause-changes-without-events.md) |
-| K46 | Changed pages outlive a truncation that has been undone, on a server or after an `mprotect` away | open; no new attempt | none yet | [entry](cause-changes-without-events.md) |
-| K47 | A library on a server that is rewritten in place shows old bytes for 250 ms more; so does data if the server takes over a second, or on FUSE without `allow_other` | open; no new attempt | none yet | [entry](cause-changes-without-events.md) |
-| K48 | A private mapping misses `FUSE_NOTIFY_STORE`; so does any read if the daemon bears a trusted name | open; no new attempt | `server-store-in-private-map` | [entry](cause-stores-by-fuse-daemons.md) |
-| K49 | A guest misses a change that it has just been told of, if the teller saw it before the changing call returned | open; no new attempt | none yet | [entry](file-cache.md) |
-| K50 | `stat` on a host lacks what inotify does not report: a time of access set by `mmap`, blocks after writing back, `chattr` | open; no new attempt | none yet | [entry](leased-view.md) |
-| K51 | `/proc/PID/fd` lacks a guest's newest file, and `maps` its newest mapping, to a reader outside the job | open; no new attempt | `newest-mapping-unseen` | [entry](cause-opens-seen-from-outside.md) |
-| K52 | `lsof` and `fdinfo` show an old position; an outsider's `pidfd_getfd` does not share it | open; no new attempt | `old-position-shown` | [entry](file-cache.md) |
-| K53 | A read changes its buffer past the count that it returns, in a race with another read or a truncation | mended | `read-past-count` | [entry](file-cache.md) |
-| K54 | Two sockets of roam's show in the deputy for a moment, if a deferred open's name has changed | open; no new attempt | none yet | [entry](cause-opens-seen-from-outside.md) |
-| K55 | An untold guest reads old bytes or status for a trip, 250 ms after a mount, and 5 s in a cut; for 0.15 s on NFS under `--look-ahead` | open; no new attempt | `old-bytes-in-cut` | [entry](file-cache.md) |
-| K56 | A file system cannot be unmounted for 20 s after the last guest; watchers see the keeper's opens and reads | open; no new attempt | `cache-blocks-unmount` | [entry](file-cache.md) |
-| K57 | A direct read at a file's end does not fill the rest of its last block as natively | open; no new attempt | none yet | [entry](call-table.md) |
+| K45 | A store from outside the job shows only once its writer has closed the file: on overlayfs, under `/usr`, without BPF, or in a large file on tmpfs | mended in part; the known issues have the rest | none: two tries on overlayfs did not show it, `stored-on-overlay`, `stored-under-usr`, `stored-without-bpf`, `stored-through-same-descriptor`, `stored-to-installed-library` | [entry](cause-changes-without-events.md) |
+| K46 | Changed pages outlive a truncation that has been undone, on a server or after an `mprotect` away | mended in part; the known issues have the rest | `regrown-after-mprotect`, `regrown-by-job-on-server`, `regrown-on-server` | [entry](cause-changes-without-events.md) |
+| K47 | A library on a server that is rewritten in place shows old bytes for 250 ms more; so does data if the server takes over a second, or on FUSE without `allow_other` | open; the exact way was measured, and not taken | `library-changed-on-server` | [entry](cause-changes-without-events.md) |
+| K48 | A private mapping misses `FUSE_NOTIFY_STORE`; so does any read if the daemon bears a trusted name | mended in part; the known issues have the rest | `server-store-in-private-map`, `server-store-in-small-map` | [entry](cause-stores-by-fuse-daemons.md) |
+| K49 | A guest misses a change that it has just been told of, if the teller saw it before the changing call returned | open; the exact way was measured, and not taken | `told-before-event` | [entry](file-cache.md) |
+| K50 | `stat` on a host lacks what inotify does not report: a time of access set by `mmap`, blocks after writing back, `chattr` | mended in part; the known issues have the rest | `status-without-event`, `written-back-unseen` | [entry](leased-view.md) |
+| K51 | `/proc/PID/fd` lacks a guest's newest file, and `maps` its newest mapping, to a reader outside the job | mended in part; the known issues have the rest | `newest-mapping-unseen`, `newest-library-unseen` | [entry](cause-opens-seen-from-outside.md) |
+| K52 | `lsof` and `fdinfo` show an old position; an outsider's `pidfd_getfd` does not share it | mended in part; the known issues have the rest | `old-position-shown`, `position-not-shared` | [entry](file-cache.md) |
+| K53 | A read changes its buffer past the count that it returns, in a race with another read or a truncation | mended in part; the known issues have the rest | `read-past-count`, `cut-in-cached-read` | [entry](file-cache.md) |
+| K54 | Two sockets of roam's show in the deputy for a moment, if a deferred open's name has changed | open; no new attempt | `deputy-shows-sockets` | [entry](cause-opens-seen-from-outside.md) |
+| K55 | An untold guest reads old bytes or status for a trip, 250 ms after a mount, and 5 s in a cut; for 0.15 s on NFS under `--look-ahead` | open; the exact way was measured, and not taken | `old-bytes-in-cut` | [entry](file-cache.md) |
+| K56 | A file system cannot be unmounted for 20 s after the last guest; watchers see the keeper's opens and reads | mended in part; the known issues have the rest | `cache-blocks-unmount`, `idle-mount-let-go` | [entry](file-cache.md) |
+| K57 | A direct read at a file's end does not fill the rest of its last block as natively | open; no new attempt | `direct-read-tail` | [entry](call-table.md) |
 | K58 | A threaded process that has just been held gets a queued signal, or its value, that was sent while it ignored that signal (P19) | mended | `held-gets-old-value` | [entry](outside-check.md) |
 | K59 | A held process runs and writes for up to 0.9 s of CPU time after a fatal signal, and can act on names, folders, `/proc`, shared memory or clocks that are newer (B6) | mended in part; the known issues have the rest | `held-writes-after-signal` | [entry](cause-news-while-catching-up.md) |
 | K60 | After a bare SIGCONT a closed descriptor is looked up again, a `recvmmsg` message is short, a registered timeout starts again, and a FUSE read or write is interrupted | open; no new attempt | `sigcont-shortens-message` | [entry](cause-bare-sigcont.md) |
-| K61 | A FUSE server hears of a bare SIGCONT during a close | open; argued incurable | none yet | [entry](cause-bare-sigcont.md) |
-| K62 | A FUSE server is told to give up a close, an `fsync` or a `mkdir`: at exit, in a thread's exec, or if mounted after the job began | open; no new attempt | none yet | [entry](bugs/interruptible-exec.md) |
+| K61 | A FUSE server hears of a bare SIGCONT during a close | open; argued incurable | `sigcont-in-close` | [entry](cause-bare-sigcont.md) |
+| K62 | A FUSE server is told to give up a close, an `fsync` or a `mkdir`: at exit, in a thread's exec, or if mounted after the job began | open; no new attempt | `interrupted-on-late-mount` | [entry](bugs/interruptible-exec.md) |
 | K63 | After a move a blocked call looks up again a closed descriptor of 1024 or more; so does a wait for a file's lock | open; no new attempt | `high-descriptor-closed` | [entry](cause-vain-wakes.md) |
 | K64 | A signalfd finds an ignored signal that is not blocked, which can also cut a wait | open; no new attempt | `signalfd-finds-ignored` | [entry](cause-bare-sigcont.md) |
 | K65 | An ignored but blocked signal never cuts another thread's call short, as natively it does | open; no new attempt | `blocked-ignored-cuts-nothing` | [entry](attacks-on-the-causes.md) |
-| K66 | A second signal for a shielded thread is discarded along with a stale ignored one | open; no new attempt | none yet | [entry](attacks-on-the-causes.md) |
-| K67 | A resumed timed wait borrows 64 bytes below the red zone | open; no new attempt | none yet | [entry](bugs/borrowed-stack.md) |
-| K68 | `SO_RCVTIMEO` and `VTIME` can last twice as long after a move; `epoll_wait` and `sigtimedwait` give no EINTR after a stop | mended in part; the known issues have the rest | `stop-without-eintr`, `timeout-doubled-by-move` | [entry](cause-vain-wakes.md) |
+| K66 | A second signal for a shielded thread is discarded along with a stale ignored one | open; no new attempt | `second-signal-dropped` | [entry](attacks-on-the-causes.md) |
+| K67 | A resumed timed wait borrows 64 bytes below the red zone | open; no new attempt | `borrowed-by-many` | [entry](bugs/borrowed-stack.md) |
+| K68 | `SO_RCVTIMEO` and `VTIME` can last twice as long after a move; `epoll_wait` and `sigtimedwait` give no EINTR after a stop | mended in part; the known issues have the rest | `stop-without-eintr`, `timeout-doubled-by-move`, `stop-in-move` | [entry](cause-vain-wakes.md) |
 | K69 | A job that has never been held or spread can see the state `t`; a sleeper can show `R` | open; no new attempt | `traced-state-shown` | [entry](cause-states-and-queues.md) |
-| K70 | An `EPOLLEXCLUSIVE` event wakes a second waiter during a move | open; no new attempt | none yet | [entry](cause-states-and-queues.md) |
-| K71 | A signal for one thread goes to the first: without BPF, by `sigqueue` to a stopped thread, or after a signalfd took one | open; no new attempt | none yet | [entry](cause-unseen-senders.md) |
-| K72 | Before Linux 6.13, without BPF, or once the first thread has exited, threads run on for 100 µs after a fatal signal | open; no new attempt | none yet | [entry](cause-unseen-senders.md) |
-| K73 | A guest takes a semaphore, or sees a store, before it handles an earlier SIGINT | open; no new attempt | none yet | [entry](cause-delayed-interrupts.md) |
+| K70 | An `EPOLLEXCLUSIVE` event wakes a second waiter during a move | open; no new attempt | `exclusive-in-move` | [entry](cause-states-and-queues.md) |
+| K71 | A signal for one thread goes to the first: without BPF, by `sigqueue` to a stopped thread, or after a signalfd took one | open; no new attempt | `queued-for-stopped-thread` | [entry](cause-unseen-senders.md) |
+| K72 | Before Linux 6.13, without BPF, or once the first thread has exited, threads run on for 100 µs after a fatal signal | open; not reproduced | none yet | [entry](cause-unseen-senders.md) |
+| K73 | A guest takes a semaphore, or sees a store, before it handles an earlier SIGINT | open; no new attempt | `ctrl-c-from-past-holder` | [entry](cause-delayed-interrupts.md) |
 | K74 | A few writes that the keeper makes can follow another process's `kill` | mended | `writes-after-kill` | [entry](direct-writes.md) |
 | K75 | A SIGCONT at the brake's page fault names the keeper as its sender, or is lost | mended | `brake-loses-sigcont` | [entry](cause-unbraked-growth.md) |
-| K76 | A guest that is larger than its home sees only two signals of a storm for each call or 20 ms | open; no new attempt | none yet | [entry](cause-signal-storm-away.md) |
-| K77 | A process that is killed for a hung server shows SIGKILL in `/proc/PID/stat`, a pidfd, a 32-bit wait, a later ring and to a subreaper, 4 s late | open; no new attempt | none yet | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
-| K78 | A pidfd is readable before a wait succeeds, for a parent inside the job | open; no new attempt | none yet | [entry](cause-zombies-through-the-tracer.md) |
-| K79 | The same for a parent outside the job | open; argued incurable | none yet | [entry](cause-zombies-through-the-tracer.md) |
+| K76 | A guest that is larger than its home sees only two signals of a storm for each call or 20 ms | open; no new attempt | `large-guest-loses-ticks` | [entry](cause-signal-storm-away.md) |
+| K77 | A process that is killed for a hung server shows SIGKILL in `/proc/PID/stat`, a pidfd, a 32-bit wait, a later ring and to a subreaper, 4 s late | open; no new attempt | `hung-child-stat` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
+| K78 | A pidfd is readable before a wait succeeds, for a parent inside the job | open; no new attempt | `early-pidfd-in-job` | [entry](cause-zombies-through-the-tracer.md) |
+| K79 | The same for a parent outside the job | open; argued incurable | `early-pidfd-of-first` | [entry](cause-zombies-through-the-tracer.md) |
 | K80 | A child that is killed while its host is silent is reported without its last CPU time | open; argued incurable | `silent-host-time` | [entry](cause-time-that-home-lacks.md) |
 | K81 | `/proc/PID/stat` through a polled ring lacks time used away | open; argued incurable | `polled-ring-time` | [entry](cause-rings-read-unseen.md) |
-| K82 | So do linked, flagged or registered reads, a signalfd's SIGCHLD through a ring, and an inherited signalfd | open; no new attempt | none yet | [entry](cause-rings-read-unseen.md) |
+| K82 | So do linked, flagged or registered reads, a signalfd's SIGCHLD through a ring, and an inherited signalfd | open; no new attempt | `flagged-ring-time` | [entry](cause-rings-read-unseen.md) |
 | K83 | A CPU timer does not count the time that moves take | open; no new attempt | `timer-misses-moves` | [entry](cause-late-timer-signals.md) |
 | K84 | Outside the job `ps`, `top`, `time` and profilers show a guest asleep, without memory or CPU time; `/proc/PID/mem` and `io` miss it (B7) | open; no new attempt | `guest-looks-idle` | [entry](self-views.md) |
 | K85 | An `mremap` over two neighbours works where natively it fails; one that natively works can fail near a limit or with an unstoppable thread | open; no new attempt | `neighbours-joined-by-move` | [entry](cause-seams.md) |
 | K86 | An inherited `/proc/PID/mem` misses a guest's memory, and a write through it is lost, if the holder is an orphan or a distant descendant | mended | `orphan-writes-memory` | [entry](cause-portals-given-away.md) |
 | K87 | A limit that is set from outside reaches a guest up to 2 s late | open; no new attempt | `limit-comes-late` | [entry](cause-limits-of-two-kernels.md) |
-| K88 | A body meets `max_map_count` sooner; `madvise` can give EAGAIN, and a stack find no room, for a host's limits | open; no new attempt | none yet | [entry](host-limits.md) |
-| K89 | A vfork child born away with its own filter leaves `SS_DISABLE` | open; no new attempt | none yet | [entry](cause-stored-stack-flags.md) |
-| K90 | During a replay `/proc/PID` shows the deputy's memory; on the disk, `maps` shows a file | open; no new attempt | none yet | [entry](recovery.md) |
-| K91 | Spare threads can get a process outside the job refused a fork | open; no new attempt | none yet | [entry](cause-roams-own-children.md) |
-| K92 | Work that a timer ends gets less far in a slowed replay | open; no new attempt | none yet | [entry](cause-unseen-wake.md) |
-| K93 | A rewinding does not notice a process that reached into its pipes through `/proc` | mended in part; the known issues have the rest | `rewound-reached-pipe` | [entry](cause-racing-threads.md) |
+| K88 | A body meets `max_map_count` sooner; `madvise` can give EAGAIN, and a stack find no room, for a host's limits | open; no new attempt | `fewer-mappings-away` | [entry](host-limits.md) |
+| K89 | A vfork child born away with its own filter leaves `SS_DISABLE` | open; no new attempt | `filtered-vfork-stack` | [entry](cause-stored-stack-flags.md) |
+| K90 | During a replay `/proc/PID` shows the deputy's memory; on the disk, `maps` shows a file | open; not reproduced | none yet | [entry](recovery.md) |
+| K91 | Spare threads can get a process outside the job refused a fork | open; no new attempt | `spare-refuses-outsider` | [entry](cause-roams-own-children.md) |
+| K92 | Work that a timer ends gets less far in a slowed replay | open; no new attempt | `replay-samples-in-race` | [entry](cause-unseen-wake.md) |
+| K93 | A rewinding does not notice a process that reached into its pipes through `/proc` | mended in part; the known issues have the rest | `rewound-reached-pipe`, `rewound-taken-pipe`, `rewound-returned-token` | [entry](cause-racing-threads.md) |
 | K94 | A program that asks with a `cpu_set_t` finds 1,024 CPUs; `/proc/PID/fd` shows a memfd; a kept `status` shows the real affinity | open; no new attempt | `cpu-list-in-memory` | [entry](cause-cpu-lists-by-name.md) |
 | K95 | Open MPI fails about one replay in twenty that includes its start | open; no new attempt | `replay-lock-order` | [entry](bugs/replay-lock-order.md) |
 | K96 | Racing threads are lost if the host fails between an effect and the next image; Go rarely recovers after a child or a Unix socket | open; no new attempt | `printing-threads-lost` | [entry](cause-racing-threads.md) |
-| K97 | Leftover bytes in padding or an output buffer differ in the replay | open; no new attempt | none yet | [entry](bugs/replay-stale-output.md) |
-| K98 | Threads that poll by the cycle counter, or a static OpenBLAS, cost the recovery | open; no new attempt | none yet | [entry](bugs/replay-numpy-threads.md) |
-| K99 | A replay fails if a mapped file on NFS or FUSE has been made unreadable | open; no new attempt | none yet | [entry](cause-replay-after-chmod.md) |
+| K97 | Leftover bytes in padding or an output buffer differ in the replay | mended in part; the known issues have the rest | `replay-stale-output`, `replay-stale-padding` | [entry](bugs/replay-stale-output.md) |
+| K98 | Threads that poll by the cycle counter, or a static OpenBLAS, cost the recovery | open; no new attempt | `replay-of-cycle-poller` | [entry](bugs/replay-numpy-threads.md) |
+| K99 | A replay fails if a mapped file on NFS or FUSE has been made unreadable | open; no new attempt | `replay-after-served-chmod` | [entry](cause-replay-after-chmod.md) |
 | K100 | An outage of one or two hosts, one past `outage_seconds`, or a host with a new address costs the work since the image, though the body lives | open; no new attempt | `one-host-cut-redoes-work` | [entry](rejoining.md) |
-| K101 | A job whose logs cannot be written fills its hosts' disks with early images | open; no new attempt | none yet | [entry](bugs/log-unwritten.md) |
+| K101 | A job whose logs cannot be written fills its hosts' disks with early images | not reproduced; its test passes | `unwritten-log-images` | [entry](bugs/log-unwritten.md) |
 | K102 | Lines typed ahead are lost if the kernel refuses `TIOCSTI`, or the job was stopped or edited them | open; argued incurable | `refused-type-ahead` | [entry](cause-relayed-terminal.md) |
 | K103 | The writer of a shared input pipe cannot open `/dev/stdout` again | open; no new attempt | `shared-pipe-reopened` | [entry](bugs/shared-pipe-reopened.md) |
-| K104 | A shell in a pipeline has no job control; a background read is stopped 200 ms late; a threaded one gets EINTR for setting modes | open; no new attempt | none yet | [entry](bugs/confined-job-control.md) |
+| K104 | A shell in a pipeline has no job control; a background read is stopped 200 ms late; a threaded one gets EINTR for setting modes | open; no new attempt | `piped-shell-job-control` | [entry](bugs/confined-job-control.md) |
 | K105 | Through a pipe to `tee` a confined job can have the emulator type into the user's shell | open; argued incurable | `piped-question` | [entry](cause-relayed-terminal.md) |
-| K106 | Its modes outlast a stop by 20 ms; without `IUTF8` the byte 0x9a makes an 8-bit emulator answer | open; no new attempt | none yet | [entry](cause-relayed-terminal.md) |
-| K107 | A link that the user makes in a subfolder after the start can be reached under any name that the job chooses | open; no new attempt | `late-link-renamed` | [entry](cause-planted-links.md) |
-| K108 | It has the network and home's loopback, reads typed keys, and can lower its user's other processes' priority (S8) | mended in part; the known issues have the rest | `confined-renices` | [entry](confinement.md) |
+| K106 | Its modes outlast a stop by 20 ms; without `IUTF8` the byte 0x9a makes an 8-bit emulator answer | open; no new attempt | `modes-outlast-stop` | [entry](cause-relayed-terminal.md) |
+| K107 | A link that the user makes in a subfolder after the start can be reached under any name that the job chooses | open; no new attempt | `late-link-renamed`, `link-awaits-free-name` | [entry](cause-planted-links.md) |
+| K108 | It has the network and home's loopback, reads typed keys, and can lower its user's other processes' priority (S8) | mended in part; the known issues have the rest | `confined-renices`, `confined-reaches-loopback` | [entry](confinement.md) |
 | K109 | Without `--confine`, root on any host acts as the user at home (stated, and the default) | the stated boundary of trust | none yet | [entry](security.md) |
 | K110 | A user's guests are lifted for up to 11.6 s, where 8 are promised | mended | named in [its file](bugs/two-rations-of-lifts.md) | [entry](bugs/blocked-runner.md) |
-| K111 | A guest that takes over the stub can refuse to stop, read all its job's cache in spite of Landlock, and map a sibling's file on the disk | open; no new attempt | none yet | [entry](security.md) |
-| K112 | Subordinate IDs from a directory server, and each of a person's accounts, have shares of their own | open; no new attempt | none yet | [entry](daemon-limits.md) |
-| K113 | A user can take the metrics' port, or a node's port of 1024 or more, while the unit is stopped | open; no new attempt | none yet | [entry](daemon-limits.md) |
+| K111 | A guest that takes over the stub can refuse to stop, read all its job's cache in spite of Landlock, and map a sibling's file on the disk | mended in part; the known issues have the rest | `contained-guest-reads-siblings` | [entry](security.md) |
+| K112 | Subordinate IDs from a directory server, and each of a person's accounts, have shares of their own | open; no new attempt | `accounts-take-all-jobs` | [entry](daemon-limits.md) |
+| K113 | A user can take the metrics' port, or a node's port of 1024 or more, while the unit is stopped | open; no new attempt | `metrics-port-taken` | [entry](daemon-limits.md) |
 | K114 | Floods from over 256 addresses, from local users or from low ports cost a host its core; without TCP Fast Open a flooded host is hardly reached | open; no new attempt | none yet | [entry](daemon-limits.md) |
 | K115 | Before Linux 6.16 a lingering socket stalls a daemon in its reload | open; no new attempt | none yet | [entry](bugs/lingering-socket.md) |
 | K116 | A member can forge gossip, take every reservation, or fill a keeper's memory | open; no new attempt | none yet | [entry](security.md) |
-| K117 | Only a runner's calls are paced, not its moves and hashing | open; no new attempt | none yet | [entry](daemon-limits.md) |
-| K118 | A threaded or away parent with many lost children sees them late on a machine that is short of CPU time. Storms failed by up to 8.3 s; the cure proves no bound | open; no new attempt | none yet | [entry](cause-turns-before-a-parent.md) |
+| K117 | Only a runner's calls are paced, not its moves and hashing | open; not reproduced | none yet | [entry](daemon-limits.md) |
+| K118 | A threaded or away parent with many lost children sees them late on a machine that is short of CPU time. Storms failed by up to 8.3 s; the cure proves no bound | open; no new attempt | `threaded-slow-reaper` | [entry](cause-turns-before-a-parent.md) |
 | K119 | A large parent that is recalled for a changed file is frozen for the whole copy | open; no new attempt | `recalled-large-writer` | [entry](bugs/recalled-writer.md) |
-| K120 | Parents that wake for lost children on a full home are held again | open; no new attempt | none yet | [entry](bugs/hungry-parents.md) |
-| K121 | A guest on the disk gets only so far with a handler or a lost child | open; no new attempt | none yet | [entry](bugs/parent-on-disk.md) |
+| K120 | Parents that wake for lost children on a full home are held again | open; no new attempt | `woken-parents-held` | [entry](bugs/hungry-parents.md) |
+| K121 | A guest on the disk gets only so far with a handler or a lost child | open; no new attempt | `handler-stalls-on-disk` | [entry](bugs/parent-on-disk.md) |
 | K122 | Queued signals back up for seconds in a crowd under `--on` or `--shuffle` | open; no new attempt | `queued-in-crowd` | [entry](bugs/queued-in-crowd.md) |
 | K123 | Large calls from two slow hosts delay a third's calls and handlers | open; no new attempt | `slow-neighbours-no-room` | [entry](bugs/two-slow-neighbours.md) |
-| K124 | A process that cannot be copied while it runs is frozen for a whole move; a large parent for 4 s at its second fork | open; no new attempt | none yet | [entry](prompt-signals.md) |
-| K125 | A guest that leaves a busy owner gets almost no CPU time for handlers; one that uses `sigwait` is not sped up | open; no new attempt | none yet | [entry](prompt-signals.md) |
-| K126 | On a flooded link a guest may run nothing but handlers; under saturation signals took 22.7 s | open; no new attempt | none yet | [entry](long-checks.md) |
+| K124 | A process that cannot be copied while it runs is frozen for a whole move; a large parent for 4 s at its second fork | open; no new attempt | `second-signal-waits` | [entry](prompt-signals.md) |
+| K125 | A guest that leaves a busy owner gets almost no CPU time for handlers; one that uses `sigwait` is not sped up | open; no new attempt | `leaver-handles-late` | [entry](prompt-signals.md) |
+| K126 | On a flooded link a guest may run nothing but handlers; under saturation signals took 22.7 s | open; no new attempt | `only-handlers-run` | [entry](long-checks.md) |
 | K127 | On a crowded home with a fraction of a core a move takes a minute to begin, and signals wait. Cause unknown | open; no new attempt | none yet |  |
 | K128 | A move to a host with a slow link is not called off: 18 of 240 simulated storms | open; an attempt failed | `work_never_waits_behind_a_slow_move` | [entry](cause-stuck-moves.md) |
 | K129 | A job that appends 1,000 times a CPU second kept 25 cores of 500 machines. Cause unknown | open; no new attempt | none yet | [entry](night-on-machines.md) |
-| K130 | Newborns fill some hosts twice and leave others empty; a job's last processes stay on a slow host | open; no new attempt | none yet | [entry](five-hundred-cores.md) |
+| K130 | Newborns fill some hosts twice and leave others empty; a job's last processes stay on a slow host | open; not reproduced | none yet | [entry](five-hundred-cores.md) |
 | K131 | One home took 96 s to fill 1,000 nodes; a night on 300 broke promises 4 and 5. The machine was overloaded | open; no new attempt | none yet | [entry](earlier-benchmarks.md) |
-| K132 | Guests on another job's home are nearly starved | open; no new attempt | none yet | [entry](bugs/starved-on-a-home.md) |
-| K133 | A granted core that is half idle runs no other job | open; no new attempt | none yet | [entry](bugs/granted-core-idle.md) |
+| K132 | Guests on another job's home are nearly starved | open; no new attempt | `guest-starves-on-home` | [entry](bugs/starved-on-a-home.md) |
+| K133 | A granted core that is half idle runs no other job | open; no new attempt | `half-idle-core` | [entry](bugs/granted-core-idle.md) |
 | K134 | A family that has been on the disk no longer fits, and takes turns; a spinner makes way after five minutes | open; no new attempt | `family-on-disk` | [entry](bugs/family-on-disk.md) |
 | K135 | Chatty workers are sent away, and the job is slower than at home alone | open; no new attempt | `callers-slower` | [entry](futile-guests.md) |
-| K136 | Processes that share memory (SQLite, `mpirun`) take 1.7 times as long once some leave | open; no new attempt | none yet | [entry](shared-memory.md) |
+| K136 | Processes that share memory (SQLite, `mpirun`) take 1.7 times as long once some leave | open; no new attempt | `sharers-slower` | [entry](shared-memory.md) |
 | K137 | A process with more threads than any host has cores changes hosts every 20 s | mended | `wide-process-wanders` | [entry](placement.md) |
-| K138 | An owner's memory was free only after 149 s, where the aim is 60 | open; no new attempt | none yet | [entry](night-on-machines.md) |
+| K138 | An owner's memory was free only after 149 s, where the aim is 60 | open; not reproduced | none yet | [entry](night-on-machines.md) |
 | K139 | A body that home has given up can run for up to 10 s after its host's pause (B1) | open; an attempt failed | `lost-body-runs-on` | [entry](leases.md) |
-| K140 | After home's suspend a host's clocks are up to a lease ahead (B8) | mended in part; the known issues have the rest | `clock-after-suspend` | [entry](clock.md) |
-| K141 | A job passes `--max-cores` for a moment; a `manual` node ignores it | mended in part; the known issues have the rest | `manual-ignores-max-cores` | [entry](placement.md) |
+| K140 | After home's suspend a host's clocks are up to a lease ahead (B8) | mended in part; the known issues have the rest | `clock-after-suspend`, `clock-after-stopped-machine` | [entry](clock.md) |
+| K141 | A job passes `--max-cores` for a moment; a `manual` node ignores it | mended in part; the known issues have the rest | `manual-ignores-max-cores`, `start-passes-max-cores` | [entry](placement.md) |
 | K142 | The list of unfinished processes trails by 2 s, by 30 s after a power cut, and while no daemon runs | open; no new attempt | `newest-not-listed` | [entry](unfinished-processes.md) |
 | K143 | After a power cut a job has no timeline and old counts | open; no new attempt | `power-cut-timeline` | [entry](bugs/power-cut-status.md) |
-| K144 | `roam why --job` sees one second and first threads only | open; no new attempt | none yet | [entry](what-limits-a-job.md) |
-| K145 | Running jobs' files do not count against the 256 MB; metrics miss CPU time while no daemon runs | open; no new attempt | none yet | [entry](job-records.md) |
-| K146 | Until a user's name is looked up, his job counts as another user's; a host holds unmapped files against his share | open; no new attempt | none yet | [entry](daemon-limits.md) |
-| K147 | A cluster with an old authority shows root only the command lines of hosted jobs | open; no new attempt | none yet | [entry](enrolment.md) |
+| K144 | `roam why --job` sees one second and first threads only | open; no new attempt | `why-blames-trips` | [entry](what-limits-a-job.md) |
+| K145 | Running jobs' files do not count against the 256 MB; metrics miss CPU time while no daemon runs | open; no new attempt | `metrics-miss-time` | [entry](job-records.md) |
+| K146 | Until a user's name is looked up, his job counts as another user's; a host holds unmapped files against his share | open; no new attempt | `unmapped-files-fill-share` | [entry](daemon-limits.md) |
+| K147 | A cluster with an old authority shows root only the command lines of hosted jobs | open; no new attempt | `old-authority-hides-commands` | [entry](enrolment.md) |
 | K148 | Two tests of `placement::disk` each once found no body | open; no new attempt | none yet | [entry](bugs/no-body-on-disk.md) |
 | K149 | `crash-floods-link` failed 1 of 7: one host worked for 54% of the time | open; no new attempt | none yet | [entry](tracing-threads.md) |
 | K150 | `precopy::no_change_to_memory_is_missed` failed once. Causes were mended, but it is not known that the test met one of them | open; no new attempt | none yet | [entry](pre-copy.md) |
@@ -442,4 +517,4 @@ What it takes to meet a bug, in the README's list, is model-labelled.
 | K160 | `replay-slow-phase` fails 1 of 8 on shared cores | open; no new attempt | none yet | [entry](bugs/replay-slow-phase.md) |
 | K161 | Some 60 guests still slept after 50 s on 500 cores | open; no new attempt | none yet | [entry](five-hundred-cores.md) |
 | K162 | The simulated storm fails at `STORMS=10`; the test has the first eight seeds | open; no new attempt | `work_never_waits_behind_a_slow_move` | [entry](cause-stuck-moves.md) |
-| K163 | Under `--recover` it excuses a loss beside another node's crash, a lingering body, a late SIGPWR, and a step that is run twice in a short cut. It allows signals 10 s | open; no new attempt | none yet | [entry](stricter-checks.md) |
+| K163 | Under `--recover` it excuses a loss beside another node's crash, a lingering body, a late SIGPWR, and a step that is run twice in a short cut. It allows signals 10 s | mended in part; the known issues have the rest | none yet | [entry](stricter-checks.md) |

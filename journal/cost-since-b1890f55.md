@@ -9,6 +9,17 @@
 
 That shows no difference. ae892bca has the fixes of the notes, the cache, rewinding, confinement and membership, but not those of signals, mappings and shutdowns.
 
+The same was done again for d395cafa, which has those too, and the larger turns of held processes. All six runs succeeded, and show no loss.
+
+| | b1890f55 | d395cafa |
+|---|---|---|
+| all five, with their native runs | 165, 143 and 145 s | 159, 146 and 149 s |
+| efficiency of `farm` | 0.81, 0.79 and 0.83 | 0.82, 0.79 and 0.83 |
+| of `pool` | 0.74, 0.76 and 0.80 | 0.75, 0.77 and 0.77 |
+| of `scripts` | 0.77, 0.74 and 0.81 | 0.79, 0.80 and 0.82 |
+| of `imports` | 0.58, 0.63 and 0.65 | 0.65, 0.67 and 0.64 |
+| of `table` | 0.66, 0.66 and 0.67 | 0.67, 0.68 and 0.70 |
+
 Single calls have become slower. These are single runs on a busy machine:
 
 | call | cost |

@@ -74,6 +74,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [asan-loses-output](asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
 | [atomic-beside-script](atomic-beside-script.md) | An instruction on shared memory gives a wrong value |
 | [attach-in-return](attach-in-return.md) | Pages on their way home landed in a System V segment |
+| [became-read-only](became-read-only.md) | `access` for writing stayed true after a file system had become read-only |
 | [begun-on-full-disk](begun-on-full-disk.md) | A job that began on a full disk was never recorded |
 | [big-call-kills](big-call-kills.md) | A large write or read killed a guest on a host with little free memory |
 | [big-call-small-home](big-call-small-home.md) | A guest that was larger than its home was killed for a call that its host could have carried |
@@ -94,6 +95,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [buffer-lost-to-brk](buffer-lost-to-brk.md) | A guest's waiting read loses its bytes if another thread's `brk` takes its buffer away |
 | [busy-writers](busy-writers.md) | Threads that kept writing starved their younger siblings |
 | [byte-shifter-test](byte-shifter-test.md) | A test forbade a move that roam has to make |
+| [cache-blocks-unmount](cache-blocks-unmount.md) | A file system that a guest had read could not be unmounted |
 | [cache-in-memory](cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
 | [cached-input-kills](cached-input-kills.md) | Runners' file caches filled a host |
 | [cached-input-refuses-lease](cached-input-refuses-lease.md) | A process outside the job cannot take a write lease on a file that a guest has read and closed, until 20 s after the job's last guest |
@@ -125,6 +127,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [confined-link-lock](confined-link-lock.md) | A lock made of a link gave EACCES in a confined job |
 | [confined-link-loop](confined-link-loop.md) | A link to itself kept every confined job from starting |
 | [confined-outsiders](confined-outsiders.md) | A confined job had a hold on its user's other processes |
+| [confined-pipe-reader-missed](confined-pipe-reader-missed.md) | A writer misses a confined reader during a shutdown |
 | [confined-plain-bytes](confined-plain-bytes.md) | A confined job's characters with the byte 0x9a are shown as `?` |
 | [confined-renices](confined-renices.md) | A confined job lowered the priority of its user's other processes |
 | [confined-root-large-file](confined-root-large-file.md) | Root's confined job reads a large file under `/etc` that has been made private |
@@ -138,6 +141,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [copied-cpuinfo](copied-cpuinfo.md) | `cp /proc/cpuinfo` failed under `--cpus` |
 | [copied-library](copied-library.md) | A program that reads code of the C library finds a patch there |
 | [copied-up-map](copied-up-map.md) | On overlayfs, a mapping switched to the file's new copy |
+| [copy-passes-size-limit](copy-passes-size-limit.md) | A `copy_file_range` that stops short by itself is taken up again if it meets a move |
 | [copy-within-file](copy-within-file.md) | A copy within one file comes up short at an ignored signal or a move |
 | [covered-mapping](covered-mapping.md) | Private memory that was mapped over a file left it mapped at home |
 | [cpu-deadline-late](cpu-deadline-late.md) | A deadline on a CPU clock was late by the time spent away |
@@ -160,11 +164,19 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ctrl-c-miscounted](ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
 | [ctrl-c-overtaken](ctrl-c-overtaken.md) | A delayed SIGINT was overtaken by its sender's later writes |
 | [ctrl-c-under-lock](ctrl-c-under-lock.md) | Ctrl-C came with an access under a lock, which then stayed taken |
+| [cut-in-cached-read](cut-in-cached-read.md) | A cached read that races a truncation changes its buffer past its count |
 | [cut-source-set-up](cut-source-set-up.md) | The fault matrix failed while it was setting up |
 | [daemon-restart-in-outage](daemon-restart-in-outage.md) | A restart of home's daemon ended the wait for its hosts |
 | [deleted-input-keeps-room](deleted-input-keeps-room.md) | A deleted input kept its room |
+| [deleted-input-lingers](deleted-input-lingers.md) | A deleted cached file keeps its room, and its deletion is reported late |
 | [deleted-scratch](deleted-scratch.md) | The keeper held every mapped file until the job ended |
+| [deputy-shows-sockets](deputy-shows-sockets.md) | Two sockets show in the deputy for a moment |
+| [direct-read-tail](direct-read-tail.md) | A direct read at a file's end does not fill the rest of its last block |
+| [doctor-misses-answer-ports](doctor-misses-answer-ports.md) | The doctor misses a firewall on ports 288 to 307 |
+| [doctor-passes-wrong-settings](doctor-passes-wrong-settings.md) | The doctor passes settings with which no daemon can start |
+| [doctor-waits-for-daemon](doctor-waits-for-daemon.md) | The doctor hangs with the daemon |
 | [drain-beside-cut](drain-beside-cut.md) | A cut between two hosts keeps a drained guest frozen |
+| [drain-kills-large-child](drain-kills-large-child.md) | A drain sends a fork home, where the child is killed |
 | [drained-keeps-images](drained-keeps-images.md) | A drained host kept getting images |
 | [drained-terminal](drained-terminal.md) | An ignored signal made `tcdrain` fail |
 | [dropped-from-below](dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
@@ -172,6 +184,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
 | [empty-wait-writes](empty-wait-writes.md) | A wait that found no child changed its `rusage` |
 | [emulated-step-lost](emulated-step-lost.md) | A first single step that the runner carries out gives no SIGTRAP |
+| [encrypted-unmap-comes-home](encrypted-unmap-comes-home.md) | Unmapping an encrypted file brings a recoverable guest home |
 | [end-between-daemons](end-between-daemons.md) | A job that ended between two daemons was in neither the log nor the metrics |
 | [ended-last-digit](ended-last-digit.md) | A job's `ended` changed when the daemon restarted |
 | [endless-cpu-timer](endless-cpu-timer.md) | A CPU timer that was set to the longest time expired at a move |
@@ -181,6 +194,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [evacuated-in-fifo-open](evacuated-in-fifo-open.md) | While a guest has to leave its host, the other end can miss its wait at a named pipe or a message queue, and its lingering `close` ends. A named pipe's reader can also be missed while it leaves home for lack of memory |
 | [exec-adds-time](exec-adds-time.md) | User and system time exceeded the CPU clock after an exec away |
 | [exec-after-suspend](exec-after-suspend.md) | Time ran backward across an `exec` after home had been suspended |
+| [exec-beside-slow-spawn](exec-beside-slow-spawn.md) | A large guest is killed for an exec beside a slow spawn |
 | [exec-cpu-clock](exec-cpu-clock.md) | CPU clocks fell at an `exec` away |
 | [exec-cpu-timer](exec-cpu-timer.md) | CPU timers were lost in an exec |
 | [exec-in-map](exec-in-map.md) | An exec was killed because another thread had just mapped a file |
@@ -213,6 +227,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [growers-wait](growers-wait.md) | Held processes that would grow got next to no turns |
 | [growing-sibling](growing-sibling.md) | A held program did not act on SIGTERM while another of its threads was growing |
 | [grown-in-return](grown-in-return.md) | A guest that had just grown overfilled its home when it returned |
+| [growth-after-upgrade](growth-after-upgrade.md) | A guest that grows after a restart into another protocol hangs or is killed |
 | [growth-beside-hung-daemon](growth-beside-hung-daemon.md) | A guest that grows while its host's daemon hangs is sent home and killed |
 | [growth-in-move](growth-in-move.md) | A process that grew during its move got a sibling killed |
 | [growth-without-daemon](growth-without-daemon.md) | A guest that grew on a host without a daemon was sent home and killed |
@@ -296,6 +311,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [lagging-time](lagging-time.md) | `time()` turned to the next second 20 ms late |
 | [large-digest](large-digest.md) | A starved runner took a large call's digest without renewing its lease |
 | [large-growers-wait](large-growers-wait.md) | Held processes that would together fill their home get next to no turns |
+| [large-private-map-kills](large-private-map-kills.md) | A large writable private mapping ends a guest that does not fit its home |
+| [large-write-fills-home](large-write-fills-home.md) | One large write under `--recover` fills a small home |
 | [largest-growers-wait](largest-growers-wait.md) | Held processes waited although their home had room for all of them |
 | [last-memory-hang](last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](late-child-handler.md) | A threaded parent never got its SIGCHLD |
@@ -310,12 +327,15 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [lent-file-stale](lent-file-stale.md) | A guest read old bytes of a lent file |
 | [lent-page-left-behind](lent-page-left-behind.md) | A page that is lent to a pipe stays behind in a move |
 | [lent-pidfd-wait](lent-pidfd-wait.md) | `waitpid` can find nothing after a pidfd from another process was readable |
+| [library-changed-on-server](library-changed-on-server.md) | A library that is rewritten on a server shows old bytes for 250 ms |
+| [limit-below-deferred-open](limit-below-deferred-open.md) | A lowered hard limit on descriptors can end a guest |
 | [limited-deferred-map](limited-deferred-map.md) | `ulimit -d` killed a guest that mapped files |
 | [limited-from-outside](limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
 | [limited-from-shell](limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
 | [lingering-socket](lingering-socket.md) | A socket that lingered stalled its whole job |
 | [link-awaits-top-link](link-awaits-top-link.md) | A confined job's link leads out once its user has made the link that it names |
 | [loan-sets-atime](loan-sets-atime.md) | A loan set the time of last access |
+| [locked-folder-still-read](locked-folder-still-read.md) | A file that a guest has read and closed stays readable after its encrypted folder is locked |
 | [locked-memory-kills](locked-memory-kills.md) | Locked memory above its limit could not come home |
 | [locked-zeros-not-resident](locked-zeros-not-resident.md) | Locked pages of zeros are not resident after a move |
 | [log-unwritten](log-unwritten.md) | A job was not told that its logs could not be written |
@@ -323,6 +343,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [long-losses-forgotten](long-losses-forgotten.md) | Losses with long commands dropped out of the list |
 | [long-options](long-options.md) | Very long options hung `roam run`, or left files behind |
 | [long-reason](long-reason.md) | A host's reason had no limit at home |
+| [long-socket-hosts-nothing](long-socket-hosts-nothing.md) | A node with a long `socket` takes no guest |
 | [long-suspend](long-suspend.md) | A home that was suspended for over ten minutes lost its guests |
 | [look-memory-hangs](look-memory-hangs.md) | The memory that is kept for waking parents could hang a job that fits |
 | [loopback-scan](loopback-scan.md) | A home could learn what listens on a host's loopback |
@@ -340,9 +361,11 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [low-water-through-stop](low-water-through-stop.md) | A `recvmsg` below its low-water mark waits on after a stop |
 | [machine-preloads-thread](machine-preloads-thread.md) | A thread from `/etc/ld.so.preload` makes `roam run` refuse |
 | [main-thread-signal](main-thread-signal.md) | A process's signal went to another thread than Linux would have chosen |
+| [manual-commands-crawl](manual-commands-crawl.md) | Short commands crawl under a full `--max-cores` |
 | [manual-ignores-max-cores](manual-ignores-max-cores.md) | A manual node ignored `--max-cores` |
 | [manual-short-tasks-pass-limit](manual-short-tasks-pass-limit.md) | Short tasks pass `--max-cores` on a manual node |
 | [many-losses](many-losses.md) | The oldest losses dropped out of `roam events --lost` |
+| [many-small-maps-on-server](many-small-maps-on-server.md) | Small mapped files on FUSE slow every call |
 | [many-stat-files](many-stat-files.md) | A monitor used up its room for seccomp filters |
 | [many-windows](many-windows.md) | A keeper's marks in a mapped file had no limit |
 | [mapped-both-ways](mapped-both-ways.md) | A private mapping missed stores through a shared one |
@@ -370,14 +393,17 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [moved-waiter-unrecovered](moved-waiter-unrecovered.md) | A semaphore's waiter that had been moved could not be replayed |
 | [mutual-reach](mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
 | [name-twice-after-restore](name-twice-after-restore.md) | A restored first machine can give out the name of a member that is off |
+| [name-twice-among-many](name-twice-among-many.md) | A restored first machine gives out a name although a member that is up has met its holder |
 | [named-threads-forgotten](named-threads-forgotten.md) | Signals went to wrong threads once the table of names had been full |
 | [narrow-host-idle](narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
 | [needed-home-too-small](needed-home-too-small.md) | A guest that was larger than its home came there for a call |
 | [needless-return-kills](needless-return-kills.md) | New reasons to come home kill a large guest |
 | [nested-confine](nested-confine.md) | Confinement or a list of hosts was dropped without a word |
 | [nested-on-home](nested-on-home.md) | `--on home` was refused inside a job that had it |
+| [nested-run-stays-home](nested-run-stays-home.md) | What a guest starts with `roam run` stays at home for good |
 | [nested-site-defaults](nested-site-defaults.md) | An inner `roam run` ignored the site's `confine` and `hosts` |
 | [nested-without-environment](nested-without-environment.md) | `env -i` gets an inner `roam run` past the site's settings |
+| [newest-mapping-unseen](newest-mapping-unseen.md) | `/proc/PID/maps` lacked a guest's newest mapping |
 | [nfs4-acl](nfs4-acl.md) | A file that an NFSv4 ACL denied to one user counted as public |
 | [no-body-on-disk](no-body-on-disk.md) | Two tests of `placement::disk` found no body |
 | [no-changing-places](no-changing-places.md) | A process that has to come home does not change places with a sibling |
@@ -387,6 +413,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [nonblocking-open](nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
 | [numa-policy-lost](numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
 | [old-address-taken](old-address-taken.md) | A guest is lost if another machine gets its node's old address |
+| [old-bytes-in-cut](old-bytes-in-cut.md) | A guest that nobody tells of a change reads old bytes |
+| [old-position-shown](old-position-shown.md) | `lsof` showed an old position for as long as a guest made no call home |
 | [one-use-handler-at-image](one-use-handler-at-image.md) | A handler for one use killed its process at an image |
 | [one-use-handler-in-outage](one-use-handler-in-outage.md) | A handler for one use killed a process that could not run |
 | [ordered-return-kills](ordered-return-kills.md) | `roam move PID home` overfilled home |
@@ -432,6 +460,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [profile-wrong-thread](profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [queued-in-crowd](queued-in-crowd.md) | Queued signals back up on crowded nodes |
 | [quit-in-outage](quit-in-outage.md) | SIGQUIT did not end a process during an outage |
+| [racing-replay-gives-up](racing-replay-gives-up.md) | A hopeless replay of racing threads took minutes to end |
 | [random-into-stale](random-into-stale.md) | `getrandom` came up short at the edge of a stale mapping |
 | [random-threads-differ](random-threads-differ.md) | A transcript of `random_threads` differed once at home |
 | [random-under-timer](random-under-timer.md) | A long getrandom never ends under a timer |
@@ -450,6 +479,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [recalled-writer](recalled-writer.md) | A large parent whose writable mapping was stale saw a lost child late |
 | [receipt-in-pieces](receipt-in-pieces.md) | The rest of a `recvmsg` with control messages does not always end as the whole call would |
 | [recovered-cpu-time](recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
+| [recovery-after-upgrade](recovery-after-upgrade.md) | After a restart into another protocol, a lost process neither recovers nor ends |
 | [recovery-at-drained-home](recovery-at-drained-home.md) | A drained home refused its own replays |
 | [recovery-on-full-disk](recovery-on-full-disk.md) | A loss was final while home's disk was full |
 | [recovery-without-room](recovery-without-room.md) | A process was not recovered if memory was full for a moment |
@@ -459,13 +489,16 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [refused-type-ahead](refused-type-ahead.md) | Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI` |
 | [regrown-from-outside](regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
 | [regrown-map](regrown-map.md) | Changed pages of a private mapping outlived a truncation |
+| [regrown-unseen](regrown-unseen.md) | Changed pages outlived a truncation that had been undone |
 | [rehearsal-outlives-term](rehearsal-outlives-term.md) | A rehearsed answer outlived its term |
 | [rehearsed-own-link](rehearsed-own-link.md) | A rehearsal followed a link to the keeper's descriptors |
 | [reload-awaiting-upgrade](reload-awaiting-upgrade.md) | A reload changed nothing while an upgrade was awaited |
 | [reload-forgets-long-job](reload-forgets-long-job.md) | A reload made a long job the first to be forgotten |
 | [reload-hides-refusal](reload-hides-refusal.md) | A reload succeeds with a port that another program has |
 | [reload-in-shutdown](reload-in-shutdown.md) | A reload ended a shutdown's wait |
+| [reload-loses-metrics](reload-loses-metrics.md) | A reload accepts a `metrics` address that the machine lacks |
 | [reload-moves-port](reload-moves-port.md) | Keepers called a host's old port |
+| [reload-moves-socket](reload-moves-socket.md) | A reload that changes `socket` cuts the daemon off from running jobs |
 | [reload-of-comment-fails](reload-of-comment-fails.md) | A reload failed for a new comment while an upgrade was awaited |
 | [reload-stops-node](reload-stops-node.md) | A reload with a wrong setting stopped the node |
 | [reload-wakes-guests](reload-wakes-guests.md) | A reload brings guests back from the disk on a closed node |
@@ -481,6 +514,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [replay-after-many-deletions](replay-after-many-deletions.md) | Files that ended processes had deleted cost a living one its recovery |
 | [replay-after-many-maps](replay-after-many-maps.md) | One process's many files made all others unrecoverable |
 | [replay-after-reset](replay-after-reset.md) | A reset link started a replay beside the old body |
+| [replay-after-served-chmod](replay-after-served-chmod.md) | A replay cannot fetch a served file that has become unreadable |
 | [replay-at-owners-desk](replay-at-owners-desk.md) | A replay was sent to a desktop that its owner had closed |
 | [replay-at-paused-home](replay-at-paused-home.md) | A pause of home ended a replay on home itself |
 | [replay-beside-dying-runner](replay-beside-dying-runner.md) | A replay could begin before a dying runner's bodies were killed |
@@ -505,6 +539,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [replay-skips-work](replay-skips-work.md) | A replay left out work that a signal or another thread had ended |
 | [replay-slow-phase](replay-slow-phase.md) | A slowed replay did less of other work that a timer ends (**partly open**) |
 | [replay-stale-output](replay-stale-output.md) | Leftover bytes in an output buffer cost a recovery |
+| [replay-stale-padding](replay-stale-padding.md) | Leftover bytes in an address's padding cost a recovery |
 | [replay-timed-threads](replay-timed-threads.md) | Recovered threads reported work that had taken no time |
 | [replay-too-large](replay-too-large.md) | A process that fitted on no node waited for ever |
 | [requests-fill-home](requests-fill-home.md) | Repeated SIGTERMs let a held process fill its home |
@@ -514,6 +549,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [restart-faults-blocked](restart-faults-blocked.md) | A fault at a restarted call killed despite its handler |
 | [restore-revives-token](restore-revives-token.md) | A restore revives used tokens |
 | [restored-at-new-address](restored-at-new-address.md) | A first machine that was restored at a new address never met its cluster |
+| [restored-doctor-passes](restored-doctor-passes.md) | The doctor passes a restored first machine that is alone |
 | [restored-under-daemon](restored-under-daemon.md) | A charter that is rolled back under a running daemon stays so |
 | [resumed-receipt-header](resumed-receipt-header.md) | A `recvmsg` that was cut in two left a part of its header wrong |
 | [return-at-limit](return-at-limit.md) | A process at its `ulimit -v` could not come home |
@@ -525,7 +561,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [revoked-after-restore](revoked-after-restore.md) | A revocation after a restore shut nobody out |
 | [revoked-beside-full-disk](revoked-beside-full-disk.md) | A home with a full disk went on making a revoked host's calls |
 | [revoked-joins-in-vain](revoked-joins-in-vain.md) | `roam join` succeeded on a revoked machine |
+| [revoked-pending-key](revoked-pending-key.md) | A join after a lost answer and a revocation reuses the revoked key |
 | [revoked-still-missed](revoked-still-missed.md) | `roam jobs --cluster` named a revoked node for good |
+| [revoked-twice-in-upgrade](revoked-twice-in-upgrade.md) | A repeated revocation during an upgrade bars the name's next holder |
 | [revoked-witness](revoked-witness.md) | A restore loses a revocation whose only witness is then revoked |
 | [rewound-after-log-grew](rewound-after-log-grew.md) | A rewound process ends by SIGPWR if a file that it has only tested for with `stat` has changed its length between that test and the rewinding |
 | [rewound-after-many-stats](rewound-after-many-stats.md) | A process that had called `stat` on 5,000 files was not rewound |
@@ -533,8 +571,11 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-after-seek](rewound-after-seek.md) | A rewound process read newer bytes after a seek |
 | [rewound-after-two-lengths](rewound-after-two-lengths.md) | A rewound process gets the second of two lengths for both |
 | [rewound-append-hides-write](rewound-append-hides-write.md) | An append hides later writes from a rewound process |
+| [rewound-asked-twice](rewound-asked-twice.md) | A rewound process that had asked twice got a newer length |
 | [rewound-beside-growing-log](rewound-beside-growing-log.md) | A rewound process ended because a log that it tested for had grown |
+| [rewound-file-appears](rewound-file-appears.md) | A rewound process finds a file that was missing |
 | [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
+| [rewound-in-wait](rewound-in-wait.md) | A process that is rewound in a wait for a file can end by SIGPWR |
 | [rewound-later-length](rewound-later-length.md) | A rewound process gets the length of a file that changed after the rewinding |
 | [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |
 | [rewound-other-answer](rewound-other-answer.md) | A rewound process can get a newer answer on whether a file exists, on its times, or from `fstat`. Once it has stored to shared memory or is at home, it can also load another's newer store, or a rewrite that lengthens the file, through a mapping that it may write |
@@ -542,24 +583,33 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-other-library](rewound-other-library.md) | A rewound process went on with a rewritten library |
 | [rewound-other-link](rewound-other-link.md) | A rewound process follows a changed link to another input |
 | [rewound-other-mapping](rewound-other-mapping.md) | A rewound process gets newer bytes through a mapping |
+| [rewound-other-mode](rewound-other-mode.md) | A rewound process gets a newer mode |
 | [rewound-other-status](rewound-other-status.md) | A rewound process gets a newer status, or newer bytes in a writable mapping |
+| [rewound-other-store](rewound-other-store.md) | A rewound process loads another's newer store |
 | [rewound-own-rename](rewound-own-rename.md) | A rewound process ends by its own rename through a link |
 | [rewound-own-write](rewound-own-write.md) | A rewound process is ended by its own write |
 | [rewound-past-watcher](rewound-past-watcher.md) | A process was rewound past reads that its parent had seen |
 | [rewound-reached-pipe](rewound-reached-pipe.md) | A rewinding dropped bytes that another had written into its pipe |
 | [rewound-read-again](rewound-read-again.md) | A rewound process is ended for bytes that it has read again |
+| [rewound-renamed-status](rewound-renamed-status.md) | A rename hides a newer length from a rewinding |
+| [rewound-returned-token](rewound-returned-token.md) | A rewinding misses another process that reads from its pipe and writes the same back |
+| [rewound-shared-output](rewound-shared-output.md) | A line in a shared log ended a rewound process |
 | [rewound-stored-file-grows](rewound-stored-file-grows.md) | A rewound process ended at an append to a file that it had stored to |
+| [rewound-stored-file-written](rewound-stored-file-written.md) | A rewound process ends at another's write to a file that it maps |
+| [rewound-taken-pipe](rewound-taken-pipe.md) | A rewinding missed another's use of its pipes |
 | [rewritten-input](rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-negative-timeout](ring-negative-timeout.md) | A wait for an io_uring never ended, if a part of its timeout was negative |
 | [ring-read-time](ring-read-time.md) | A read through an io_uring lacks the CPU time used away |
 | [ring-submit-wait](ring-submit-wait.md) | An `io_uring_enter` that submits and waits returns early at an ignored signal |
 | [ring-timeout](ring-timeout.md) | The timeout of a wait for an io_uring started again at each ignored signal |
 | [ring-wait](ring-wait.md) | An ignored signal made a wait for an io_uring fail |
+| [sandboxed-guest-reads-cache](sandboxed-guest-reads-cache.md) | A guest could read files past its own Landlock rules |
 | [sanitizer-lost](sanitizer-lost.md) | A program built with a sanitizer was lost |
 | [second-ctrl-c](second-ctrl-c.md) | A Python program that was held on a full home did not act on Ctrl-C |
 | [second-kill-crawls](second-kill-crawls.md) | SIGTERM and then SIGKILL end held children one after another |
 | [second-pool-out-of-step](second-pool-out-of-step.md) | A second pool does not start in step |
 | [second-reload-kills](second-reload-kills.md) | Two SIGHUPs a few milliseconds apart killed the daemon |
+| [server-store-in-private-map](server-store-in-private-map.md) | A private mapping missed bytes that a FUSE daemon had pushed |
 | [settings-misread](settings-misread.md) | Settings that cannot be meant pass the check |
 | [settings-out-of-reach](settings-out-of-reach.md) | A dangling link to the settings counts as no settings |
 | [shared-advice-stays](shared-advice-stays.md) | Advice stays on a shared mapping |
@@ -568,6 +618,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [shared-pages-not-resident](shared-pages-not-resident.md) | Shared pages are never resident on a host |
 | [shared-pipe-reopened](shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
 | [shared-sleep-ends-early](shared-sleep-ends-early.md) | A sleep gets an earlier call's deadline |
+| [shared-store-keeps-time](shared-store-keeps-time.md) | A guest's store to a mapped file on tmpfs leaves its times |
 | [short-name-buffer](short-name-buffer.md) | A move lost a process whose buffer was too short for a sender's name |
 | [shut-down-in-write](shut-down-in-write.md) | A resumed write to a Unix socket missed its end |
 | [shutdown-asks-unreachable](shutdown-asks-unreachable.md) | A shutdown spent its time on nodes that home could not reach |
@@ -576,6 +627,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [shutdown-from-disk](shutdown-from-disk.md) | A shutdown stopped waiting for a guest that was on its way |
 | [shutdown-gives-up-early](shutdown-gives-up-early.md) | A shutdown gives up a large guest sooner than it did |
 | [shutdown-in-arrival](shutdown-in-arrival.md) | A process went on moving to a host that was shutting down |
+| [shutdown-in-upgrade](shutdown-in-upgrade.md) | During an upgrade, a clean reboot loses a guest beside an idle host |
 | [shutdown-misses-room](shutdown-misses-room.md) | Guests did not find the few nodes with room before a shutdown |
 | [shutdown-of-growing-family](shutdown-of-growing-family.md) | A family outgrows an equal host as it leaves for a shutdown |
 | [shutdown-takes-last-image](shutdown-takes-last-image.md) | A clean shutdown takes the last image of a process that is being replayed |
@@ -613,6 +665,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stale-on-the-way](stale-on-the-way.md) | `MADV_POPULATE_READ` failed during a return |
 | [stalled-home-disk](stalled-home-disk.md) | A stalled disk at home could stop a whole job |
 | [stalled-pool](stalled-pool.md) | A pool of 600 workers stood still on idle nodes |
+| [stand-in-at-first-move](stand-in-at-first-move.md) | A writer meets only the stand-in at a job's first move |
+| [stand-in-at-new-pipe](stand-in-at-new-pipe.md) | A move opens a named pipe that has replaced the awaited one |
+| [stand-in-lacks-descriptors](stand-in-lacks-descriptors.md) | An open of a named pipe fails with EMFILE during a move |
+| [stand-in-outlives-reader](stand-in-outlives-reader.md) | A reader that has been sent SIGTERM takes a later writer's bytes |
 | [start-waits-for-daemon](start-waits-for-daemon.md) | A request for room died with the daemon that had it |
 | [starved-by-owner](starved-by-owner.md) | A guest stayed with its host's busy owner while its home was busy too |
 | [starved-calls](starved-calls.md) | A runner with a small part of the CPU never took up a call again |
@@ -622,6 +678,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [starved-on-a-home](starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
 | [starved-thread](starved-thread.md) | A thread at home stood still for good beside many that poll |
 | [stat-breaks-lease](stat-breaks-lease.md) | A guest's `stat` broke a lease |
+| [status-without-event](status-without-event.md) | `stat` on a host lacked what inotify does not report |
 | [stays-on-disk-without-daemon](stays-on-disk-without-daemon.md) | Without a daemon, a guest stays on the disk after its owner's need has passed |
 | [steered-notice](steered-notice.md) | A link could lead word of a loss to another terminal |
 | [still-stored-from-outside](still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
@@ -633,6 +690,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stopped-replay](stopped-replay.md) | A replay computed on after its parent had seen it stop |
 | [stopped-write-doubled](stopped-write-doubled.md) | A part of a write was made twice |
 | [stored-from-outside](stored-from-outside.md) | A private mapping missed stores by a process outside the job |
+| [stores-unseen](stores-unseen.md) | A store from outside the job showed only once its writer had closed the file |
 | [strict-overcommit](strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
 | [strict-seccomp](strict-seccomp.md) | Seccomp's strict mode could not be entered |
 | [strict-threads](strict-threads.md) | Only one thread of a process could enter seccomp's strict mode |
@@ -644,6 +702,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [terminal-answer](terminal-answer.md) | A confined job could have the terminal emulator type into the shell |
 | [terminal-answer-left](terminal-answer-left.md) | A confined job could still have the terminal emulator answer into the shell |
 | [terminal-read](terminal-read.md) | An ignored signal cut a raw terminal's read short |
+| [third-pool-out-of-step](third-pool-out-of-step.md) | A closed pool leaves its places to the next |
 | [thread-reads-uncounted](thread-reads-uncounted.md) | A thread's own `io` under `/proc` lacks the reads that its host has answered |
 | [threaded-terminal](threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [ticking-small-home](ticking-small-home.md) | A guest under a fast timer is brought to a home that it does not fit |
@@ -654,6 +713,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [timer-id-as-sender](timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
 | [timer-runs-ahead](timer-runs-ahead.md) | On a host a CPU timer ran ahead of the CPU clock, and over moves it fell behind |
 | [tiny-stack](tiny-stack.md) | A patched call wrote below a very small stack |
+| [told-before-event](told-before-event.md) | A guest misses a change whose call has not returned yet |
 | [too-many-threads-stall](too-many-threads-stall.md) | A process with too many threads was stopped again and again |
 | [topology-not-copied](topology-not-copied.md) | Under `--cpus`, `cp` refuses a topology file and `lscpu` adds a socket |
 | [trap-like-exit](trap-like-exit.md) | A queued SIGTRAP passed for an exit |
@@ -665,20 +725,25 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [two-rations-of-lifts](two-rations-of-lifts.md) | Guests were lifted for up to 16 s, where 8 are promised |
 | [two-slow-neighbours](two-slow-neighbours.md) | Two hosts with slow links delayed a third's large calls |
 | [typed-after-prompt](typed-after-prompt.md) | A confined job read what was typed after it had ended |
+| [unawaited-outage-waits](unawaited-outage-waits.md) | A home that is not to wait for an outage still waits 8 s more |
 | [unequal-shares](unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
 | [unfinished-calls](unfinished-calls.md) | Four calls were not resumed exactly |
 | [unfinished-on-full-disk](unfinished-on-full-disk.md) | A full disk after a power cut costs the list of unfinished processes |
 | [unforced-memory](unforced-memory.md) | With `proc_mem.force_override=ptrace` processes cannot move, and `roam doctor` does not say so |
 | [unmap-and-fork](unmap-and-fork.md) | A child had a mapping that its deputy lacked |
+| [unmet-member-not-revoked](unmet-member-not-revoked.md) | After a restore, a member that no running node has met cannot be revoked |
+| [unprotect-goes-home](unprotect-goes-home.md) | Making a page writable again takes a trip home |
 | [unreachable-feeder](unreachable-feeder.md) | Each chunk waited for a feeder that was out of reach |
 | [unreachable-relay](unreachable-relay.md) | Each mapped file waited for a feeder that was out of reach |
 | [unrewound-same-input](unrewound-same-input.md) | A process is not rewound although its input has the same bytes |
 | [unseen-growth](unseen-growth.md) | Growth at home that only samples see can get a worker killed |
+| [unspread-without-bpf](unspread-without-bpf.md) | Without BPF, a program on overlayfs or tmpfs never leaves home |
 | [untraced-child](untraced-child.md) | An untraced child could not write, sleep or exec |
 | [untraced-clone3](untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
 | [unwaited-cpu-time](unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |
 | [unwatched-calls](unwatched-calls.md) | An ignored signal cut short the transfers that no filter showed |
 | [unwoken-futex](unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
+| [unwritten-log-images](unwritten-log-images.md) | A job whose logs cannot be written does not fill its hosts' disks |
 | [users-limits-overlap](users-limits-overlap.md) | Users who fill a host get another user's guest killed |
 | [valgrind-killed](valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [vectored-read-kills](vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
