@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 177 | 69 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 177 | 70 | the last lines of `tests/cases/unshown.txt` |
 | known before | 14, and 24 in part | 92 | 32 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -129,6 +129,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [copy-passes-size-limit](bugs/copy-passes-size-limit.md) | mended | `tests/cases/copy-passes-size-limit` |
 | [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | open | `tests/cases/cpu-limit-awaited-twice` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
+| [ctrl-c-misses-shells-child](bugs/ctrl-c-misses-shells-child.md) | open | `tests/cases/ctrl-c-misses-shells-child` |
 | [data-unspread-without-bpf](bugs/unspread-without-bpf.md) | open | `tests/cases/data-unspread-without-bpf` |
 | [deleted-input-closed-soon](bugs/deleted-input-lingers.md) | mended | `tests/cases/deleted-input-closed-soon` |
 | [deleted-input-lingers](bugs/deleted-input-lingers.md) | open | `tests/cases/deleted-input-lingers` |
