@@ -6,6 +6,6 @@ With a `socket` of 105 bytes, `roam daemon --check` passes and the daemon starts
 
 **Cause, from reading.** Each runner now listens at `NAME.runners/PID`, and ends if it cannot. The check of the settings allows only for `NAME.new`, which is up to 12 bytes shorter.
 
-**Fix.** The check allows for a runner's socket.
+**Fix.** At first the check allowed for a runner's socket. That has since got [a place of its own](reload-moves-socket.md).
 
 **Test.** `tests/cases/long-socket-hosts-nothing`.

@@ -14,7 +14,9 @@ By reading, not run: the unit's `roam drain --shutdown`, `roam-sleep.service` an
 
 ## Fix
 A daemon with jobs or guests refuses such a reload, and goes on as it was. `confirm-reload` waits for a socket that is not there yet.
-A restart cannot be refused. `tests/cases/restart-moves-socket` shows that, and is expected to fail.
+A restart cannot be refused, so runners now take the call of a shutdown at one place, whatever `socket` is (`tests/cases/restart-moves-socket`).
+After such a restart the daemon still lists none of the earlier jobs and guests, which is the limit that the file of settings states.
+The units have [a fix of their own](units-ignore-socket.md).
 
 ## Test
 `tests/cases/reload-moves-socket`. Before the fix it failed 3 of 3 runs, and passed with `CONTROL=1`.

@@ -92,8 +92,8 @@ pub fn nodes_within(patience: Duration) -> Result<Vec<NodeRow>> {
     answer.recv_timeout(patience).ok().with_context(silence)?
 }
 
-pub fn socket_path() -> PathBuf {
-    std::env::var_os("ROAM_SOCKET").map_or(roam_daemon::DEFAULT_SOCKET.into(), PathBuf::from)
+fn socket_path() -> PathBuf {
+    std::env::var_os("ROAM_SOCKET").map_or_else(roam_daemon::socket_in_use, PathBuf::from)
 }
 
 fn connect() -> Result<UnixStream> {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use roam_net::local::last_call::{self, Stake};
 use roam_protocol::local::Request;
 
-use crate::client::{self, Client, DaemonAway};
+use crate::client::{Client, DaemonAway};
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// A shutdown waits this long for a sign that guests are leaving, and for a daemon that hangs.
@@ -30,7 +30,7 @@ pub fn vacate() -> Result<()> {
             answer.or_else(|error| if error.is::<DaemonAway>() { Ok(()) } else { Err(error) })?;
             is_closed = true;
         }
-        let stakes = runtime.block_on(last_call::give(&client::socket_path())).context("telling the guests")?;
+        let stakes = runtime.block_on(last_call::give()).context("telling the guests")?;
         let sum = |part: fn(&Stake) -> u64| stakes.iter().map(part).sum::<u64>();
         let (guests, images, now) = (sum(|stake| stake.guests), sum(|stake| stake.images), Instant::now());
         if guests + images > 0 {

@@ -7,15 +7,13 @@ use std::{env, fs, process};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_net::identity::Identity;
-use roam_net::local::last_call;
 use roam_os::cgroup::Cgroup;
 use rustix::net::SocketAddrUnix;
 
-use crate::{Settings, ports, state, trouble};
+use crate::{Settings, ports, server, state, trouble};
 
 /// A daemon that is about to give way tells the check of its successor which port it holds.
 pub const HELD_PORT_VARIABLE: &str = "ROAM_HELD_PORT";
-const HIGHEST_PID: u32 = 1 << 22;
 
 pub fn load_identity(settings: &Settings) -> Result<Identity> {
     let identity = Identity::load(&settings.identity())
@@ -41,7 +39,9 @@ pub fn check(settings: &Settings) -> Result<()> {
         check_folder(&folder).with_context(|| format!("`{key}`: cannot make files in {}", folder.display()))?;
     }
     state::check_is_own(&settings.state())?;
-    SocketAddrUnix::new(last_call::door_of(&socket, HIGHEST_PID)).context("`socket` is too long")?;
+    for path in [&socket, &server::draft_of(&socket)] {
+        SocketAddrUnix::new(path).context("`socket` is too long")?;
+    }
     let wanted = settings.listening_address();
     let held = held_port.map(|port| vec![port]).or_else(|| ports::of_daemon(&socket).ok());
     let is_new = |address: &SocketAddr| held.as_ref().is_some_and(|held| !held.contains(&address.port()));

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -52,6 +53,10 @@ impl FilteredListener {
     }
 }
 
+pub fn draft_of(socket: &Path) -> PathBuf {
+    socket.with_extension("new")
+}
+
 impl Listeners {
     pub fn bind(
         settings: &Settings,
@@ -64,7 +69,7 @@ impl Listeners {
         let (remote, loopback) = (filtered(remote)?, loopback.map(filtered).transpose()?);
         let path = settings.socket();
         // In one step, so that a command never finds the socket missing, or closed to it.
-        let (restarted, draft) = (path.exists(), path.with_extension("new"));
+        let (restarted, draft) = (path.exists(), draft_of(&path));
         let _ = fs::remove_file(&draft);
         let bind = || {
             fs::DirBuilder::new().recursive(true).mode(0o755).create(path.parent().unwrap_or(&path))?;

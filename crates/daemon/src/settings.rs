@@ -19,7 +19,7 @@ use crate::trouble::BadSetting;
 use crate::written::{CpuFeatures, Listening, Size};
 
 const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
-pub const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
+const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
 const METRICS_PORT: u16 = 7627;
 
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
@@ -115,7 +115,7 @@ pub struct Settings {
     /// The folder for the programs and libraries of guests [default: /var/cache/roam]
     #[arg(long, value_name = "FOLDER")]
     pub cache: Option<PathBuf>,
-    /// Where commands reach the daemon; they look at $ROAM_SOCKET [default: /run/roam/daemon.sock]
+    /// Where commands reach the daemon; they find it in the default file of settings, or in $ROAM_SOCKET [default: /run/roam/daemon.sock]
     #[arg(long, value_name = "PATH")]
     pub socket: Option<PathBuf>,
 }
@@ -309,6 +309,13 @@ impl Settings {
     pub(crate) fn socket(&self) -> PathBuf {
         absolute(&self.socket, DEFAULT_SOCKET)
     }
+}
+
+/// For a command. The file may name one that no daemon has taken up, and its other lines may be wrong.
+pub fn socket_in_use() -> PathBuf {
+    let text = std::fs::read_to_string(DEFAULT_FILE).unwrap_or_default();
+    let named = text.lines().find_map(|line| toml::from_str::<Settings>(line).ok()?.socket);
+    named.filter(|path| path.exists()).unwrap_or_else(|| DEFAULT_SOCKET.into())
 }
 
 /// Keepers and runners get these paths, and work in another directory.

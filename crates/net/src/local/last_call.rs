@@ -1,7 +1,7 @@
 //! How `roam drain --shutdown` reaches the node's runners, whether or not they have a daemon.
 //!
 //! Each runner has a socket in a folder that is root's alone. A connection tells it of the shutdown, and is answered by a [`Stake`].
-//! Runners outlive upgrades, so that must stay the same in every protocol.
+//! Runners outlive upgrades and changes of settings, so all that must stay the same in every protocol, and is no setting.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::frame;
 
+const FOLDER: &str = "/run/roam/daemon.runners";
 const STAKE_LIMIT_BYTES: usize = 64;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -36,9 +37,11 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn open(daemon_socket: &Path) -> io::Result<Self> {
-        let path = door_of(daemon_socket, std::process::id());
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder(daemon_socket))?;
+    pub fn open() -> io::Result<Self> {
+        let path = Path::new(FOLDER).join(std::process::id().to_string());
+        // The folder above may be that of the daemon's socket, which every user must reach.
+        fs::DirBuilder::new().recursive(true).mode(0o755).create(Path::new(FOLDER).with_file_name(""))?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(FOLDER)?;
         // A runner that was killed has left its socket.
         let _ = fs::remove_file(&path);
         Ok(Self { listener: UnixListener::bind(&path)?, path })
@@ -57,8 +60,8 @@ impl Drop for Door {
 }
 
 /// Tells every runner. One that does not answer is taken to have a guest.
-pub async fn give(daemon_socket: &Path) -> io::Result<Vec<Stake>> {
-    let doors = match fs::read_dir(folder(daemon_socket)) {
+pub async fn give() -> io::Result<Vec<Stake>> {
+    let doors = match fs::read_dir(FOLDER) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         doors => doors?,
     };
@@ -74,12 +77,4 @@ async fn ask(door: PathBuf) -> io::Result<Stake> {
         }
         runner => frame::read(&mut runner?, STAKE_LIMIT_BYTES).await,
     }
-}
-
-pub fn door_of(daemon_socket: &Path, runner: u32) -> PathBuf {
-    folder(daemon_socket).join(runner.to_string())
-}
-
-fn folder(daemon_socket: &Path) -> PathBuf {
-    daemon_socket.with_extension("runners")
 }

@@ -1,0 +1,16 @@
+# With the setting `socket`, a shutdown or a suspend loses every guest
+
+Found by a model reading the units.
+
+## How it shows
+The units run `roam drain --shutdown` with no `$ROAM_SOCKET`. It finds no daemon and no runner, and succeeds with the guests still there.
+
+## Cause
+Commands knew only the default path and the variable.
+
+## Fix
+Without the variable, a command takes the `socket` of the default file of settings, if that exists. The rest of the file may be wrong, as it is after a refused reload.
+The unit for a suspend runs if `/run/roam` exists, which any runner makes.
+
+## Test
+`tests/cases/units-ignore-socket`.
