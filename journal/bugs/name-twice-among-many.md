@@ -1,6 +1,6 @@
 # A restored first machine gives out a name although a member that is up has met its holder
 
-Found by a model that was trying to break [the fix for taken names](name-twice-after-restore.md). Still open; no fix has been tried.
+Found by a model that was trying to break [the fix for taken names](name-twice-after-restore.md).
 
 ## How it shows
 A machine joins after the backup, while most members are off. It is off itself when the first machine is restored. Of nine other members that are then up, one has met it.
@@ -9,5 +9,9 @@ A newcomer got its name at the 1st, 6th and 10th try, in three runs. With seven 
 ## Cause
 `Daemon::admit` asks only the seven members that it has drawn as the newcomer's seeds.
 
+## Fix
+It also asks each member that is up and has not answered since the daemon started, and remembers the names.
+Asking all at each join was rejected: 600 handshakes would hold the daemon's one thread for every newcomer. Now only the first join after a start pays that.
+
 ## Test
-`tests/cases/name-twice-among-many`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/name-twice-among-many`. Before the fix it passed only with `CONTROL=1`.

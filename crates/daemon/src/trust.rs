@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -43,6 +44,9 @@ pub struct Trust {
     /// The jobs up to this one may have begun under an earlier charter.
     last_earlier_job: Cell<u64>,
     fetching: RefCell<HashSet<Peer>>,
+    /// The members that have told which nodes they have met, and those nodes. A restore may have lost their records.
+    witnesses: RefCell<HashSet<NodeId>>,
+    witnessed: RefCell<HashSet<NodeId>>,
 }
 
 impl Trust {
@@ -53,6 +57,8 @@ impl Trust {
             heeded: watch::Sender::new(identity.register().current()),
             last_earlier_job: Cell::new(u64::MAX),
             fetching: RefCell::default(),
+            witnesses: RefCell::default(),
+            witnessed: RefCell::default(),
         }
     }
 
@@ -68,18 +74,27 @@ impl Trust {
 
 impl Daemon {
     pub async fn admit(&self, tag: Tag, socket: OwnedFd) -> io::Result<()> {
-        let up: Vec<_> =
+        let up: Addresses =
             self.gossip.members.borrow().up().map(|member| (member.node.clone(), member.address)).collect();
-        let some = Addresses::from_iter(up.into_iter().sample(&mut self.gossip.random.borrow_mut(), SEEDS));
+        let seeds = up.values().copied().sample(&mut self.gossip.random.borrow_mut(), SEEDS);
         let was_met = async |node: &NodeId| {
-            let answers = ask_all(&self.identity, &some).await;
-            self.heed_charter();
-            answers.iter().any(|it| it.met.contains(node)) && !self.identity.register().current().has_revoked(node)
+            self.hear_witnesses(up, &seeds).await;
+            self.trust.witnessed.borrow().contains(node) && !self.identity.register().current().has_revoked(node)
         };
-        let seeds = some.values().copied().collect();
-        let node = enrolment::admit(&self.identity, tag, socket, seeds, was_met).await.map_err(io::Error::other)?;
+        let node =
+            enrolment::admit(&self.identity, tag, socket, seeds.clone(), was_met).await.map_err(io::Error::other)?;
         tracing::info!(%node, "a node has joined the cluster");
         Ok(())
+    }
+
+    /// Names that this daemon gives out are on record, so only the newcomer's seeds are asked more than once.
+    async fn hear_witnesses(&self, mut members: Addresses, seeds: &[SocketAddr]) {
+        members.retain(|member, address| seeds.contains(address) || !self.trust.witnesses.borrow().contains(member));
+        for compared in ask_all(&self.identity, &members).await {
+            self.trust.witnessed.borrow_mut().extend(compared.met);
+            self.trust.witnesses.borrow_mut().insert(compared.holder.node);
+        }
+        self.heed_charter();
     }
 
     /// For a keeper or runner, which must not depend on the charter's having been saved.
