@@ -7,4 +7,6 @@ as soon as home is cut off. With only the host cut off, the replay began after 7
 
 **Cause,** by reading. `Search::run` asks for any other node before home, even when home seems to be cut off, and waits for that request to fail.
 
-**Open.** `tests/cases/unawaited-outage-waits` shows it.
+**Fix.** A home that is cut off asks itself first.
+
+**Test.** `tests/cases/unawaited-outage-waits`.

@@ -140,7 +140,7 @@ impl Search {
             let avoid = if is_forgiven { &spent } else { &self.avoid };
             let mut places = vec![None];
             if !avoid.contains(job.home()) {
-                let is_first = is_forgiven || self.has_tried_enough_hosts();
+                let is_first = is_forgiven || self.has_tried_enough_hosts() || job.links.outages().is_home_cut_off();
                 places.insert(usize::from(!is_first), Some(job.home().clone()));
             }
             let mut refusals = Vec::new();
