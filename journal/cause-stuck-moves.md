@@ -14,7 +14,7 @@ A large newborn's move no longer counts against its link once it has taken 2 s a
 **That mends this seed, and not the class.** Of 240 storms, 19 fail with the fix and 19 without; at `ca835ef6`, with an older model, 11 did. The test has the first eight; `STORMS=10` shows the next failure.
 Eleven were looked into. In each a held process's own move lasted for 20 s or more, as a rule to or by way of a host with a tenth of the others' link.
 The cure is to call off such a move and send the process elsewhere, for which placement has no order. Real hosts can change their feeder, which the model's cannot.
-One of the 19, and two of the 11, instead ran a host of 1 GB out of memory. That was not looked into.
+One of the 19, and two of the 11, instead ran a host of 1 GB out of memory. [That was the model's fault](bugs/simulated-host-overfilled.md).
 
 ## Calling a move off, which was not kept
 A held process's move to a host was given up once, after 10 s and twice its expected time, and other hosts were asked first. Then 12 of the 240 storms failed, against 18 before.

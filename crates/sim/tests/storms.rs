@@ -57,6 +57,11 @@ fn every_job_ends_after_a_storm() {
 }
 
 #[test]
+fn siblings_that_grow_into_the_room_of_an_arrival_do_not_fill_their_host() {
+    storm(46);
+}
+
+#[test]
 fn guests_that_outgrow_their_host_together_go_to_its_disk_and_still_end() {
     let unequal = [1, 4].map(|cores| Hardware { cores, memory_bytes: 2 << 30, link_bytes_per_second: 118e6 }).into();
     let mut world = World::new(Cluster { unequal, ..Cluster::of(2, 1) });

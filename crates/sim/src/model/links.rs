@@ -99,6 +99,7 @@ impl World {
 
     fn end_moves(&mut self) {
         for (index, job) in self.jobs.iter_mut().enumerate() {
+            let crowded_out = job.crowded_out(&mut self.nodes);
             for (pid, process) in job.processes.iter_mut().filter(|(_, process)| process.lost_at.is_none()) {
                 let lacks_files =
                     |to| self.flows.iter().any(|flow| (flow.job, flow.to, flow.cargo) == (index, to, Cargo::Files));
@@ -111,8 +112,9 @@ impl World {
                 let is_over = |it: &mut Move| it.fails_at.map_or_else(|| is_ready(it), |at| self.now >= at);
                 let Some(Move { to, fails_at, .. }) = process.moving.take_if(is_over) else { continue };
                 let is_unlucky = self.cluster.failing_moves > 0.0 && self.random.f64() < self.cluster.failing_moves;
-                if fails_at.is_some() || is_unlucky {
-                    job.events.push((*pid, if is_unlucky { Event::MoveFailed(to) } else { Event::Unreachable(to) }));
+                let is_refused = is_unlucky || fails_at.is_none() && crowded_out.contains(pid);
+                if fails_at.is_some() || is_refused {
+                    job.events.push((*pid, if is_refused { Event::MoveFailed(to) } else { Event::Unreachable(to) }));
                     self.counts.failed_moves += 1;
                     continue;
                 }

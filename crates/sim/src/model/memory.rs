@@ -17,6 +17,8 @@ use crate::{Launch, World};
 const SEEN_BYTES: u64 = 2 << 20;
 /// A runner takes less than this neither for growth nor for room.
 const TRIFLE_BYTES: u64 = 8 << 20;
+/// By how much an arrival may take its job past its limit.
+const OVERDRAFT_BYTES: u64 = 32 << 20;
 const DISK_AFTER: Duration = Duration::from_secs(1);
 
 impl Job {
@@ -40,6 +42,19 @@ impl Job {
             bytes_left: bytes as f64,
             cargo: Cargo::Input(pid),
         })
+    }
+
+    /// The processes that a runner would refuse if they arrived now, since their siblings have grown into their room.
+    pub(super) fn crowded_out(&self, nodes: &mut [Node]) -> Vec<Pid> {
+        let mut is_refused = |process: &Process| {
+            let Some(arriving) = process.moving.as_ref().filter(|it| it.to != self.home && it.bytes_left <= 0.0) else {
+                return false;
+            };
+            let (node, bytes) = (&mut nodes[arriving.to], process.own_bytes.saturating_sub(OVERDRAFT_BYTES));
+            let used_bytes = node.guests.get(&self.index()).map_or(0, |(_, bytes)| *bytes);
+            used_bytes > OVERDRAFT_BYTES && node.find_room(self, bytes) < bytes
+        };
+        self.processes.iter().filter(|(_, process)| is_refused(process)).map(|(pid, _)| *pid).collect()
     }
 
     /// For a process that has just used so much CPU time on `node`.
