@@ -26,3 +26,13 @@ A held process's move to a host was given up once, after 10 s and twice its expe
 | 1 | nothing: a host ran out of memory |
 
 On a network that is slow everywhere, the rule would throw away 10 s of every such move. Placement has to know each host's link first, and it keeps one speed for the whole job.
+
+## What the idle nodes wait for
+Twelve failing seeds were looked at again, with each move printed at 15 and 30 s of idleness. No single rule would mend them.
+
+| storms | the held process waits for |
+|---|---|
+| 7 | its family's template, on its way to a host with 100 Mbit/s. 400 MB take 33 s there |
+| 5 | the same template on its way to a fast host, from a slow one that was asked to pass it on |
+
+Real hosts can change their feeder, so the second kind may be the model's alone. The first needs the speed of each host's link before the move begins.
