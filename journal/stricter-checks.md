@@ -96,4 +96,5 @@ A model that wrote none of these changes read them.
 | the reader of a lent file | also runs without patches, with a read every 200 µs. Each form waits for one second of computing away | stricter than before. Reads every 20 µs without patches are still untested: such a guest comes home |
 | the checker's excuse for a rejoining | needs half of the job's hosts, and a cut from only some nodes has a bound | stricter than before, but looser than the manual. It allows 100 s for 97, has no `outage_seconds`, and counts parted nodes that were no hosts |
 | `timer-behind-moves` | its strict form is the marked `timer-misses-moves` | |
-| V12 of the outside judge, and the byte 0x9a | not taken up | |
+| the byte 0x9a | its strict form is the marked `no_character_asks_an_emulator_that_cannot_be_switched_to_utf8` | |
+| V12 of the outside judge | as b0c5a392 left it | as strict as it was meant to be. The rule always left out a body that is a replay, but knew one only by its last event. A replay that had sat out an earlier outage was taken for a whole process |

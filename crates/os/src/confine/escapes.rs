@@ -286,6 +286,15 @@ mod tests {
         assert_eq!(text, "é⛔\x1b\\cÐ\x1b\\$q\x1b%GÚ".as_bytes());
     }
 
+    // Expected to fail.
+    // Known issue (security, rare): On a terminal without `IUTF8`, a confined job can make an 8-bit emulator type its identity, by a character with the byte 0x9a.
+    #[test]
+    #[should_panic(expected = "was asked")]
+    fn no_character_asks_an_emulator_that_cannot_be_switched_to_utf8() {
+        let text = Escapes::new(false, "xterm").filter("Ú".as_bytes(), SIZE, true).text;
+        assert!(!text.contains(&IDENTIFY), "it was asked");
+    }
+
     #[test]
     fn the_cursor_is_where_the_job_is_told() {
         let (text, answers) = filter("a漢\x1b[6n\x1b7\x1b[999;999H\x1b[6n\x1b8\x1b[2A\r\n\t\x1b[6n\x1b[c".as_bytes());
