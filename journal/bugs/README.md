@@ -162,7 +162,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ctrl-c-hangs-pool](ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
 | [ctrl-c-lost](ctrl-c-lost.md) | Held Python workers did not hear Ctrl-C |
 | [ctrl-c-miscounted](ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
-| [ctrl-c-misses-shells-child](ctrl-c-misses-shells-child.md) | Ctrl-C can leave a process of a job of 300 shells |
+| [ctrl-c-misses-shells-child](ctrl-c-misses-shells-child.md) | Ctrl-C missed the commands of held shells |
 | [ctrl-c-overtaken](ctrl-c-overtaken.md) | A delayed SIGINT was overtaken by its sender's later writes |
 | [ctrl-c-under-lock](ctrl-c-under-lock.md) | Ctrl-C came with an access under a lock, which then stayed taken |
 | [cut-in-cached-read](cut-in-cached-read.md) | A cached read that races a truncation changes its buffer past its count |

@@ -15,7 +15,7 @@ The process has caught up when it has computed for 10 ms without loading anythin
 Delaying a signal must not reorder it, so the thread's calls are traced meanwhile:
 - At a call that listens to other processes (a pipe, a socket, a futex, `poll`, a sleep) the signal comes as if the call had blocked. Otherwise
   the process could read a message that was sent after the signal, before its handler had run.
-- At a fork it comes first, since a signal for the process group would miss the child.
+- At a fork it comes first, since a signal for the process group would miss the child. One that is known to be for the group [now goes to the child too](ctrl-c-misses-shells-child.md).
 
 Only as many processes catch up at once as home has cores (`home/src/turns.rs`). One that the signal would kill as things stand waits for 1 s,
 and for longer only if a turn has saved another process from that signal. Ctrl-C never waits longer to kill.

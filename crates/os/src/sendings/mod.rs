@@ -32,10 +32,12 @@ enum Kind {
     /// These count, in the same way as `Fatal`, the two sorts of fatal signal that [`may_leave_child`] tells apart.
     AllowsChild,
     ForbidsChild,
+    /// Under the first thread. It is there only while the latest such signal is one for a whole group.
+    Group,
 }
 
 /// The kernel drops the keys that were used longest ago.
-const MOST_KEYS: u32 = 4096;
+const MOST_KEYS: u32 = 8192;
 /// Processes whose IDs differ by a multiple of this share their count of halting signals.
 const HALT_SLOTS: i32 = 4096;
 /// Above these bits a count has a random origin, which tells it from an earlier one whose key was dropped.
@@ -69,6 +71,11 @@ pub fn may_be_doomed(pid: i32) -> bool {
 /// group, or if its sender could go on at once, and see that there was no such child.
 pub fn may_leave_child(pid: i32) -> bool {
     count(pid, 0, Kind::AllowsChild) > 0 && count(pid, 0, Kind::ForbidsChild) == 0
+}
+
+/// Whether the latest such signal for the process is known to have come by a `kill` for its whole group.
+pub fn was_for_group(pid: i32, signal: i32) -> bool {
+    count(pid, signal, Kind::Group) > 0
 }
 
 /// A number that changes, inside the sender's call, with each signal that is going to end or stop the process. It may change

@@ -16,6 +16,8 @@ use super::{COUNT_BITS, HALT_SLOTS, Key, Kind};
 use crate::bpf::{GET_CURRENT_PID_TGID, Instruction, RESULT};
 use crate::brake::QUIET_SIGNAL;
 
+type Call = libc::user_regs_struct;
+
 const SIGNAL: u8 = 6;
 const DETAILS: u8 = 7;
 /// The thread that the sender has named.
@@ -32,6 +34,7 @@ const ALREADY_PENDING: i32 = 2;
 
 const MAP_LOOKUP_ELEM: i32 = 1;
 const MAP_UPDATE_ELEM: i32 = 2;
+const MAP_DELETE_ELEM: i32 = 3;
 const GET_PRANDOM_U32: i32 = 7;
 const GET_CURRENT_TASK_BTF: i32 = 158;
 const TASK_PT_REGS: i32 = 175;
@@ -76,6 +79,7 @@ pub fn on_sending(types: &KernelTypes, tracer: i32, table: i32, halts: i32) -> i
     ends.push(code.jump_if(DETAILS, Is, Number(1)));
     code.land([is_other]);
     note_name(&mut code, types, tracer, table)?;
+    note_group(&mut code, tracer, table);
     ends.extend(jump_unless_halting(&mut code, types)?);
     let is_other = jump_unless_fatal(&mut code, tracer);
     note_audience(&mut code, types, tracer, table)?;
@@ -97,20 +101,25 @@ fn jump_if_merged(code: &mut Code) -> Jump {
     code.jump_if(RESULT, Is, Number(ALREADY_PENDING))
 }
 
-/// Adds one to the count of the key whose last two words are these.
-fn count(code: &mut Code, table: i32, signal: Value, kind: Kind) {
-    let call_with_key = |code: &mut Code, helper| {
-        code.set_to_map(1, table);
-        code.point_to_local(2, KEY);
-        code.point_to_local(3, COUNT);
-        code.set(4, 0);
-        code.call(helper);
-    };
+fn call_with_key(code: &mut Code, table: i32, helper: i32) {
+    code.set_to_map(1, table);
+    code.point_to_local(2, KEY);
+    code.point_to_local(3, COUNT);
+    code.set(4, 0);
+    code.call(helper);
+}
+
+fn complete_key(code: &mut Code, signal: Value, kind: Kind) {
     for (local, value) in [(KEY + 8, signal), (KEY + 16, Number(kind as i32))] {
         code.compute(RESULT, Set, value);
         code.store_local(local, RESULT);
     }
-    call_with_key(code, MAP_LOOKUP_ELEM);
+}
+
+/// Adds one to the count of the key whose last two words are these.
+fn count(code: &mut Code, table: i32, signal: Value, kind: Kind) {
+    complete_key(code, signal, kind);
+    call_with_key(code, table, MAP_LOOKUP_ELEM);
     let is_new = code.jump_if(RESULT, Is, Number(0));
     code.read_word(RESULT, RESULT, 0);
     code.land([is_new]);
@@ -120,7 +129,7 @@ fn count(code: &mut Code, table: i32, signal: Value, kind: Kind) {
     code.land([has_origin]);
     code.compute(RESULT, Add, Number(1));
     code.store_local(COUNT, RESULT);
-    call_with_key(code, MAP_UPDATE_ELEM);
+    call_with_key(code, table, MAP_UPDATE_ELEM);
 }
 
 /// Counts another's `kill` or `sigqueue` that names any thread but the first. It leaves the process's ID in the key.
@@ -222,11 +231,43 @@ fn count_halt(code: &mut Code, halts: i32) {
     code.add_atomically(1, RESULT);
 }
 
+fn keep_senders_call(code: &mut Code) {
+    code.call(GET_CURRENT_TASK_BTF);
+    code.copy(1, RESULT);
+    code.call(TASK_PT_REGS);
+    code.copy(KEPT, RESULT);
+}
+
+fn jump_unless_in(code: &mut Code, call: i64) -> Jump {
+    code.read_int(RESULT, KEPT, offset_of!(Call, orig_rax) as i32);
+    code.jump_if(RESULT, IsNot, Number(call as i32))
+}
+
+fn jump_if_kill_names_group(code: &mut Code) -> [Jump; 2] {
+    code.read_int(RESULT, KEPT, offset_of!(Call, rdi) as i32);
+    [code.jump_if(RESULT, Is, Number(0)), code.jump_if(RESULT, HasAnyOf, Number(i32::MIN))]
+}
+
+/// Notes whether the signal is for a whole group, unless the tracer has sent it.
+fn note_group(code: &mut Code, tracer: i32, table: i32) {
+    find_own_pid(code);
+    let is_own = code.jump_if(RESULT, Is, Number(tracer));
+    keep_senders_call(code);
+    let is_other = jump_unless_in(code, libc::SYS_kill);
+    let is_for_group = jump_if_kill_names_group(code);
+    code.land([is_other]);
+    complete_key(code, Register(SIGNAL), Kind::Group);
+    call_with_key(code, table, MAP_DELETE_ELEM);
+    let is_forgotten = code.jump_if(SIGNAL, Is, Register(SIGNAL));
+    code.land(is_for_group);
+    count(code, table, Register(SIGNAL), Kind::Group);
+    code.land([is_own, is_forgotten]);
+}
+
 /// Notes whether the signal forbids a later child. For a user's signal, only the sender's call tells.
 fn note_audience(code: &mut Code, types: &KernelTypes, tracer: i32, table: i32) -> io::Result<()> {
     use libc::{SYS_pidfd_send_signal, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_tgkill, SYS_tkill};
     const PIDFD_SIGNAL_PROCESS_GROUP: i32 = 4;
-    type Call = libc::user_regs_struct;
     let [parent, tgid] = types.offsets("task_struct", ["parent", "tgid"])?;
     // The kernel sends these to groups: the first for a file, and the others, without details, for a terminal.
     let mut forbidding = vec![code.jump_if(SIGNAL, Is, Number(libc::SIGIO))];
@@ -234,17 +275,9 @@ fn note_audience(code: &mut Code, types: &KernelTypes, tracer: i32, table: i32) 
     forbidding.extend([libc::SIGHUP, libc::SIGINT].map(|signal| code.jump_if(SIGNAL, Is, Number(signal))));
     code.land([has_details]);
 
-    code.call(GET_CURRENT_TASK_BTF);
-    code.copy(1, RESULT);
-    code.call(TASK_PT_REGS);
-    code.copy(KEPT, RESULT);
-    let jump_unless_in = |code: &mut Code, call: i64| {
-        code.read_int(RESULT, KEPT, offset_of!(Call, orig_rax) as i32);
-        code.jump_if(RESULT, IsNot, Number(call as i32))
-    };
+    keep_senders_call(code);
     let is_other = jump_unless_in(code, libc::SYS_kill);
-    code.read_int(RESULT, KEPT, offset_of!(Call, rdi) as i32);
-    forbidding.extend([code.jump_if(RESULT, Is, Number(0)), code.jump_if(RESULT, HasAnyOf, Number(i32::MIN))]);
+    forbidding.extend(jump_if_kill_names_group(code));
     // Only a tracee's `kill` is kept from returning until its victim has ended.
     code.call(GET_CURRENT_TASK_BTF);
     code.read_word(RESULT, RESULT, parent);

@@ -109,12 +109,14 @@ impl Process {
         }
         if let Some(mut process) = process {
             process.placing.born();
+            process.inherit_signals(self.catch_up.legacy(tid));
             process.shared_files = self.share_descriptors(child, process.record.is_held_here());
             process.spawn();
             if self.record.facts.borrow().pinned.is_none() {
                 self.program.family.gather(&self.job, self.pid).await;
             }
         } else if flags & THREAD == 0 {
+            self.catch_up.keep_until_exec(child, self.catch_up.legacy(tid));
             self.share_descriptors(child, false);
         }
         Ok(())
@@ -290,6 +292,7 @@ impl Process {
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters);
         process.program.portals = self.program.portals.fork(self.pid, tid);
+        process.inherit_signals(self.catch_up.take_legacy(tid));
         if let Err(error) = process.begin_program(tracee, used_away, is_landlocked).await {
             process.fail(&error);
         }
@@ -338,6 +341,7 @@ impl Process {
     /// A vfork child has exec'd or died.
     pub async fn take_back_memory(&mut self, child: Pid) -> anyhow::Result<()> {
         self.record.facts.borrow_mut().vfork_children.remove(&child);
+        self.catch_up.take_legacy(child);
         self.order(Order::End(child));
         // Its parent has ended before it.
         if self.threads.is_empty() {

@@ -6,8 +6,11 @@
 //!
 //! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
 //! (journal/bugs/signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
+//!
+//! A signal for a whole group natively reaches the children that the process would have had by then. So those that it has
+//! while it catches up are its heirs: they get the signal too (journal/bugs/ctrl-c-misses-shells-child.md).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
@@ -15,7 +18,8 @@ use std::time::{Duration, SystemTime};
 use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::errno::{ERESTARTNOINTR, ERESTARTSYS};
 use roam_os::clock::now_ns;
-use roam_os::procfs::{CoreTimes, Fields};
+use roam_os::procfs::{CoreTimes, Fields, Stat};
+use roam_os::sendings;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use tokio::time::Instant;
@@ -70,6 +74,15 @@ pub struct CatchUp {
     skipped: Option<Box<(Pid, Registers)>>,
     /// A thread whose `sigwaitinfo` may take a signal that was sent again.
     taker: Option<Pid>,
+    /// Heirs that share its memory. Theirs waits for their exec, since a shell's handler drops a signal before that.
+    vfork_heirs: BTreeMap<Pid, Legacy>,
+}
+
+/// The signals that a child has missed.
+pub struct Legacy {
+    signals: VecDeque<SignalInfo>,
+    owed: Duration,
+    process_group: Option<i32>,
 }
 
 /// How far a hold has put the process behind a native one.
@@ -103,6 +116,12 @@ struct UnderWay {
     sent_after: SystemTime,
     /// It has seen a file that has changed since, and so gets its signals before it can act on that.
     has_news: bool,
+    /// The signals that may have been for this process alone.
+    aimed: u64,
+    /// The group that the others were for.
+    process_group: Option<i32>,
+    /// So many at the front of `signals` are its parent's.
+    inherited: usize,
 }
 
 enum Stage {
@@ -140,7 +159,23 @@ impl CatchUp {
 
     /// Only one thread is watched, so the others stay parked meanwhile.
     pub fn keeps_parked(&self, tid: Pid) -> bool {
-        self.under_way.as_ref().is_some_and(|it| it.tid != tid)
+        self.under_way.as_ref().is_some_and(|it| it.tid != tid) && !self.vfork_heirs.contains_key(&tid)
+    }
+
+    /// What this thread leaves to a child that it has just had.
+    pub fn legacy(&self, parent: Pid) -> Option<Legacy> {
+        let it = self.under_way.as_ref().filter(|it| it.tid == parent)?;
+        let signals = it.signals.iter().filter(|info| it.aimed & signal_bit(info.signal()) == 0).copied().collect();
+        Some(Legacy { signals, owed: it.time_left(), process_group: it.process_group })
+    }
+
+    pub fn keep_until_exec(&mut self, child: Pid, legacy: Option<Legacy>) {
+        self.vfork_heirs.extend(legacy.map(|legacy| (child, legacy)));
+    }
+
+    /// For a vfork child that has exec'd or died.
+    pub fn take_legacy(&mut self, child: Pid) -> Option<Legacy> {
+        self.vfork_heirs.remove(&child)
     }
 
     pub fn follows(&self, tid: Pid) -> bool {
@@ -245,6 +280,7 @@ impl Process {
         for it in self.catch_up.under_way.iter_mut() {
             it.signals.push_back(info);
             it.count += 1;
+            it.aimed |= if is_for_group(info, self.pid) { 0 } else { signal_bit(info.signal()) };
             if let Stage::Waiting { impatient_at } = &mut it.stage {
                 impatient_at.get_or_insert(Instant::now() + PATIENCE);
             }
@@ -303,13 +339,33 @@ impl Process {
         }
         self.threads.interrupt(|thread| thread.tracee.tid() != tid.0 && thread.resumed.is_some());
         if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed(action)) {
-            let ticket = self.job.turns.join(&self.record);
-            let stage = Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) };
-            let (signals, sent_after) = (VecDeque::new(), SystemTime::now() - SIGNAL_AGE);
-            self.catch_up.under_way =
-                Some(Box::new(UnderWay { tid, signals, count: 0, ticket, owed, stage, sent_after, has_news: false }));
+            self.catch_up.under_way = Some(Box::new(self.join_line(tid, owed)));
         }
         self.catch_up.is_under_way()
+    }
+
+    fn join_line(&self, tid: Pid, owed: Duration) -> UnderWay {
+        UnderWay {
+            tid,
+            signals: VecDeque::new(),
+            count: 0,
+            ticket: self.job.turns.join(&self.record),
+            owed,
+            stage: Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) },
+            sent_after: SystemTime::now() - SIGNAL_AGE,
+            has_news: false,
+            aimed: 0,
+            process_group: process_group(tid),
+            inherited: 0,
+        }
+    }
+
+    /// For a newborn. It may set its handlers first, but takes the signals before it has any effect.
+    pub fn inherit_signals(&mut self, legacy: Option<Legacy>) {
+        let Some(Legacy { signals, owed, process_group }) = legacy.filter(|it| !it.signals.is_empty()) else { return };
+        let (count, line) = (signals.len(), self.join_line(self.pid, owed));
+        self.catch_up.under_way =
+            Some(Box::new(UnderWay { signals, count, has_news: true, process_group, inherited: count, ..line }));
     }
 
     /// For a signal that would kill it, the time since its release counts too. It may have spent that waiting for a core or a link.
@@ -344,6 +400,8 @@ impl Process {
             Debt::HeldSince(_) | Debt::Forfeited if self.record.is_held_here() => return,
             // A second hold, as at an exec, adds to what the first has cost.
             _ if self.placing.is_held_as_newborn() => {
+                // Without it, only a key is known to be for a group.
+                let _ = sendings::watch();
                 let earlier = if self.is_behind_for(Action::Terminate) { owed } else { Duration::ZERO };
                 Debt::HeldSince(Instant::now() - earlier)
             }
@@ -384,12 +442,16 @@ impl Process {
                     true => self.record.is_held_here() && !lacks_only_a_core(),
                     false => is_in_state(tid, &["S"]),
                 };
+                // A shell must get past its fork, where it would keep a signal from its child.
+                let needs_time = !is_ready || signals & !it.aimed != 0;
                 let is_kept_from_cpu = || {
                     let has_time_left = Duration::from_nanos(cpu_ns.saturating_sub(*began_at_ns)) < owed;
-                    !is_ready && has_time_left && now < *until + LONGEST_DELAY && is_in_state(tid, &["R", "t"])
+                    let is_delayed = || is_in_state(tid, &["R", "t"]) || !self.catch_up.vfork_heirs.is_empty();
+                    needs_time && has_time_left && now < *until + LONGEST_DELAY && is_delayed()
                 };
                 // Once a sibling has shown that it pays, a pause between two loads is not taken for the end of its start.
-                let is_hopeful = !is_ready && self.job.turns.survived.get() & signals != 0;
+                // An heir's parent has survived too, which shows nothing.
+                let is_hopeful = !is_ready && it.inherited == 0 && self.job.turns.survived.get() & signals != 0;
                 let pause_ns = if is_hopeful { UNREADY_NS } else { STARTED_NS };
                 (now >= *until && !is_kept_from_cpu())
                     || cpu_ns >= loaded_at_ns.saturating_add(pause_ns).min(unready_at_ns.saturating_add(READY_NS))
@@ -448,7 +510,7 @@ impl Process {
                 it.stage = Stage::running(tid, it.owed);
                 break;
             }
-            match it.signals.pop_front() {
+            match it.next_signal() {
                 Some(info) => is_due = self.send_again(tid, info)?,
                 None => {
                     let owed = it.owed;
@@ -465,8 +527,10 @@ impl Process {
 
     /// Sends all the signals that were put aside.
     fn end_catching_up(&mut self) -> io::Result<()> {
-        let Some(it) = self.catch_up.under_way.take() else { return Ok(()) };
-        it.signals.into_iter().try_for_each(|info| self.send_again(it.tid, info).map(drop))?;
+        let Some(mut it) = self.catch_up.under_way.take() else { return Ok(()) };
+        while let Some(info) = it.next_signal() {
+            self.send_again(it.tid, info)?;
+        }
         self.catch_up.debt = Debt::None;
         self.end_hold();
         Ok(())
@@ -488,6 +552,19 @@ impl Process {
 
 fn is_fatal(action: Action) -> bool {
     matches!(action, Action::Terminate | Action::DumpCore)
+}
+
+/// Real-time signals are left out, since they do not leave `UnderWay::signals` in order.
+fn is_for_group(info: SignalInfo, process: Pid) -> bool {
+    match info.code() {
+        libc::SI_KERNEL => KEYS.contains(&info.signal()),
+        libc::SI_USER => info.signal() < FIRST_REAL_TIME && sendings::was_for_group(process.0, info.signal()),
+        _ => false,
+    }
+}
+
+fn process_group(tid: Pid) -> Option<i32> {
+    Stat::of_thread(tid.0).ok().map(|stat| stat.group())
 }
 
 fn signals_blocked_by(thread: &Tracee, call: &Registers) -> u64 {
@@ -527,6 +604,15 @@ impl UnderWay {
         self.signals.iter().fold(0, |all, info| all | signal_bit(info.signal()))
     }
 
+    /// An heir that has left the group would natively have done so before the signals came.
+    fn next_signal(&mut self) -> Option<SignalInfo> {
+        if self.inherited > 0 && process_group(self.tid) != self.process_group {
+            self.signals.drain(..std::mem::take(&mut self.inherited));
+        }
+        self.inherited = self.inherited.saturating_sub(1);
+        self.signals.pop_front()
+    }
+
     /// A real-time signal that is due must not overtake one of its number that has been put aside.
     fn swap_for_earlier(&mut self, due: SignalInfo) -> Option<SignalInfo> {
         let is_earlier = |info: &SignalInfo| info.signal() == due.signal() && due.signal() >= FIRST_REAL_TIME;
@@ -556,6 +642,11 @@ impl UnderWay {
         fatal_among(self.all_signals(), process)
     }
 
+    fn may_have_heir(&self) -> bool {
+        let signals = self.all_signals();
+        signals != 0 && signals & self.aimed == 0 && self.signals_that_are_fatal(self.tid) == 0
+    }
+
     #[expect(non_upper_case_globals, reason = "the calls' names are libc's")]
     fn step(&self, thread: &Tracee, registers: &Registers) -> io::Result<Step> {
         use libc::*;
@@ -566,16 +657,17 @@ impl UnderWay {
             SYS_open | SYS_openat | SYS_stat | SYS_newfstatat | SYS_statx | SYS_access => Step::Loads,
             SYS_execve | SYS_rt_sigaction => Step::Loads,
             SYS_mmap if args[3] & MAP_ANONYMOUS as u64 == 0 => Step::Loads,
-            // A signal for a process group would miss a child that is born now, and shells block signals to fork.
+            // A signal that may be for a process group cannot be left to a child, and shells block signals to fork.
             SYS_rt_sigprocmask => {
                 let blocked = signals_blocked_by(thread, registers);
-                let survivable = blocked & self.all_signals() & !self.signals_that_are_fatal(self.tid);
+                let survivable = blocked & self.all_signals() & self.aimed & !self.signals_that_are_fatal(self.tid);
                 if survivable == 0 { Step::GoesOn } else { Step::Skip(-ERESTARTNOINTR) }
             }
             SYS_clone if args[0] & CLONE_THREAD as u64 != 0 => Step::GoesOn,
             SYS_clone3 if thread.read_words(args[0]).is_ok_and(|[flags]| flags & CLONE_THREAD as u64 != 0) => {
                 Step::GoesOn
             }
+            SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 if self.may_have_heir() => Step::GoesOn,
             SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 => {
                 thread.set_mask(thread.mask()? & !self.signals_that_are_fatal(self.tid))?;
                 Step::Skip(-ERESTARTNOINTR)
