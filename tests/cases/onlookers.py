@@ -99,6 +99,23 @@ def early_news():
     return seen and "a guest that had been told of a truncation got the old length"
 
 
+def linked_news():
+    """`link` unlocks the file before it raises its event. The new name is in a folder that no guest has looked at."""
+    os.mkdir(folder := make() + ".d")
+    count = f"[os.stat({(name := make())!r}).st_nlink for _ in range(5)][0]"
+    for links in range(1, 30):
+        ask(count)
+        if not (linker := os.fork()):
+            os.link(name, f"{folder}/{links}")
+            os._exit(0)
+        while os.stat(name).st_nlink == links:
+            pass
+        seen = ask(count)
+        os.waitpid(linker, 0)
+        if seen == links:
+            return "a guest that had been told of a link got the old count"
+
+
 def repeat(step):
     """The guest runs that for a second, or until it fails. Yields meanwhile, and the guest's next answer is the error's name."""
     loop = f"end, error = time.time() + 1, None\ntry:\n while time.time() < end: {step}\nexcept Exception as it: error = type(it).__name__"

@@ -134,10 +134,13 @@ impl CacheServer {
         self.on_own_thread(host, offer).await
     }
 
-    /// Revokes whatever a call that has returned by now has changed. Only the loans of these hosts are looked at.
+    /// Revokes whatever can be seen to have changed by now. Only the loans of these hosts are looked at.
     pub fn catch_up_for<'a>(&self, hosts: impl Iterator<Item = &'a CacheClient>) {
         hosts.for_each(|host| self.loans.catch_up_for(host));
-        self.state.lock().watcher.iter_mut().for_each(Watcher::catch_up);
+        if let Some(watcher) = &mut self.state.lock().watcher {
+            watcher.await_changers();
+            watcher.catch_up();
+        }
     }
 
     /// What is now at this place of a file that was granted under this lease. Waits for the disk.

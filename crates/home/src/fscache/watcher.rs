@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use roam_os::disk::HeldFile;
@@ -15,7 +15,7 @@ use roam_os::procfs::Stat;
 use roam_os::room::{is_ample_beside, is_installed, may_hold};
 use roam_os::task::{Task, reopen};
 use roam_os::writers::inspect::has_readers;
-use roam_os::writers::may_have_writers;
+use roam_os::writers::{Gauge, may_have_writers};
 use roam_protocol::Pid;
 use roam_protocol::fscache::CacheLease;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
@@ -34,6 +34,9 @@ use crate::files::inotify::{Client, Event, Inotify};
 /// At either limit everything is revoked, and hosts request again for what they still need.
 const MOST_WATCHES: u64 = 1 << 14;
 const MOST_LEASES: usize = 1 << 16;
+/// A message waits so long for a call that is changing a folder. Then all that depends on that folder is revoked.
+const CHANGER_PATIENCE: Duration = Duration::from_millis(10);
+const CHANGER_POLL: Duration = Duration::from_micros(20);
 
 const ITSELF: WatchFlags = WatchFlags::ATTRIB.union(WatchFlags::MOVE_SELF).union(WatchFlags::DELETE_SELF);
 const NAMES: WatchFlags = WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE);
@@ -82,6 +85,8 @@ struct Watched {
     held: Option<(Arc<HeldFile>, Status)>,
     /// That of the held file.
     inode: Option<Inode>,
+    /// The watch keeps the inode in place. `None` without BPF.
+    changer: Option<Gauge>,
 }
 
 impl Watcher {
@@ -158,6 +163,26 @@ impl Watcher {
 
     pub fn has_suspects(&self) -> bool {
         !self.suspects.is_empty()
+    }
+
+    /// A change can be seen, and told of, before its call raises the event. After this, `catch_up` covers all that could be seen by now.
+    pub fn await_changers(&mut self) {
+        let (ids, gauges): (Vec<_>, Vec<_>) =
+            self.watched.iter().filter_map(|(id, watched)| Some((*id, watched.changer?))).unzip();
+        let Ok(changers) = Gauge::read_all(&gauges) else { return self.forget_all() };
+        let end = Instant::now() + CHANGER_PATIENCE;
+        for ((id, gauge), changer) in ids.into_iter().zip(gauges).zip(changers).filter(|(_, changer)| *changer != 0) {
+            let is_at_it = || !Gauge::read_all(&[gauge]).is_ok_and(|now| now != [changer]);
+            // Only the event says which of a folder's names has changed.
+            let is_file = self.watched.get(&id).and_then(|watched| watched.inode).is_some_and(|inode| inode.is_file());
+            while is_at_it() {
+                if is_file || Instant::now() >= end {
+                    self.forget(id);
+                    break;
+                }
+                std::thread::sleep(CHANGER_POLL);
+            }
+        }
     }
 
     pub fn catch_up(&mut self) {
@@ -246,7 +271,8 @@ impl Watcher {
         if has_status {
             self.idle_mounts.note_use(inode.mount);
         }
-        let watched = self.watched.entry(id).or_default();
+        let new = || Watched { changer: Gauge::of_changer(file.as_fd()).ok(), ..Watched::default() };
+        let watched = self.watched.entry(id).or_insert_with(new);
         let must_open = inode.is_file() && aspect == Aspect::Contents && !watched.leases.contains_key(&aspect);
         if has_status && (watched.held.is_none() || must_open) {
             watched.inode = Some(*inode);

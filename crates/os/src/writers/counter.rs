@@ -9,6 +9,8 @@ use std::sync::LazyLock;
 
 use crate::bpf::{self, *};
 
+pub(super) type Program = LazyLock<io::Result<OwnedFd>>;
+
 /// A structure, and a field of it.
 pub(super) type Field = (&'static str, &'static str);
 
@@ -20,14 +22,21 @@ pub(super) enum Last {
     Pointer,
 }
 
+/// A program's result has only 32 bits.
+enum Wanted {
+    Value,
+    LowHalfOfAddress,
+    HighHalfOfAddress,
+}
+
 /// From a thread to its array of open files.
 const TO_FILES: [Field; 3] = [("task_struct", "files"), ("files_struct", "fdt"), ("fdtable", "fd")];
 /// What the program returns if a pointer could not be followed.
 const FAILED: i32 = i32::MAX;
 
-static WRITERS: LazyLock<io::Result<OwnedFd>> =
+pub(super) static WRITERS: Program =
     LazyLock::new(|| load(&[("file", "f_inode"), ("inode", "i_writecount")], Last::Counter));
-static MAPPINGS: LazyLock<io::Result<OwnedFd>> =
+static MAPPINGS: Program =
     LazyLock::new(|| load(&[("file", "f_mapping"), ("address_space", "i_mmap_writable")], Last::Counter));
 
 /// How many open files, counting those that only a mapping keeps, can write to this one. The count is negative while
@@ -42,8 +51,21 @@ pub fn is_mapped_for_stores(file: BorrowedFd) -> bool {
 }
 
 pub(super) fn run(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<i32> {
-    let program = program.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
-    Some(bpf::run(program, file.as_raw_fd() as u64)?)
+    run_for(program, file, Wanted::Value)
+}
+
+/// Where the last field is in the kernel's memory.
+pub(super) fn address(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<u64> {
+    let half = |wanted| run_for(program, file, wanted).map(|half| u64::from(half as u32));
+    Ok(half(Wanted::HighHalfOfAddress)? << 32 | half(Wanted::LowHalfOfAddress)?)
+}
+
+pub(super) fn borrowed<T>(loaded: &io::Result<T>) -> io::Result<&T> {
+    loaded.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))
+}
+
+fn run_for(program: &io::Result<OwnedFd>, file: BorrowedFd, wanted: Wanted) -> io::Result<i32> {
+    Some(bpf::run(borrowed(program)?, (wanted as u64) << 32 | file.as_raw_fd() as u64)?)
         .filter(|count| *count != FAILED)
         .ok_or(io::ErrorKind::InvalidData.into())
 }
@@ -73,10 +95,14 @@ pub(super) fn load(from_file: &[Field], last: Last) -> io::Result<OwnedFd> {
 
 /// The program, and for each field the offset of the instruction that adds its offset.
 fn instructions(fields: &[Field]) -> (Vec<Instruction>, Vec<u32>) {
+    const COPY_LOW_HALF: u8 = 0xbc;
+    const SHIFT_RIGHT: u8 = 0x77;
     // r3 = *r3
     let follow = [&read_word_or_return(FAILED)[..], &[op(LOAD, 3, STACK, -8, 0)]].concat();
     let mut code = vec![
-        op(LOAD, 6, 1, 0, 0),
+        op(LOAD, 7, 1, 0, 0),
+        op(COPY_LOW_HALF, 6, 7, 0, 0),
+        op(SHIFT_RIGHT, 7, 0, 0, 32),
         op(MULTIPLY, 6, 0, 0, 8),
         op(CALL, 0, 0, 0, GET_CURRENT_TASK),
         op(COPY, 3, RESULT, 0, 0),
@@ -84,14 +110,16 @@ fn instructions(fields: &[Field]) -> (Vec<Instruction>, Vec<u32>) {
     let mut relocations = Vec::new();
     for (_, field) in fields {
         relocations.push(size_of_val(&code[..]) as u32);
-        code.push(op(ADD, 3, 0, 0, 0));
+        code.extend([op(ADD, 3, 0, 0, 0), op(COPY, 8, 3, 0, 0)]);
         code.extend(&follow);
         if *field == "fd" {
             code.push(op(ADD_REGISTER, 3, 6, 0, 0));
             code.extend(&follow);
         }
     }
-    code.extend([op(COPY, RESULT, 3, 0, 0), op(EXIT, 0, 0, 0, 0)]);
+    code.extend([op(COPY, RESULT, 3, 0, 0), op(SKIP_IF_EQUAL, 7, 0, 3, Wanted::Value as i32)]);
+    code.extend([op(COPY, RESULT, 8, 0, 0), op(SKIP_IF_EQUAL, 7, 0, 1, Wanted::LowHalfOfAddress as i32)]);
+    code.extend([op(SHIFT_RIGHT, RESULT, 0, 0, 32), op(EXIT, 0, 0, 0, 0)]);
     (code, relocations)
 }
 

@@ -39,7 +39,7 @@ struct Counts {
 impl Drops {
     /// `O_PATH` is enough, and no file server is asked.
     pub fn of(file: BorrowedFd) -> io::Result<Self> {
-        ALL.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?.of(file)
+        counter::borrowed(&ALL)?.of(file)
     }
 
     /// Of the same file.

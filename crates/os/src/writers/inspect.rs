@@ -9,13 +9,11 @@ use roam_abi::table::exact::FileSystem;
 use rustix::fs::StatxAttributes;
 use rustix::time::{ClockId, clock_getres};
 
-use super::counter::{Field, Last, load, run};
+use super::counter::{Field, Last, Program, load, run};
 use crate::bpf::{self, CALL, EXIT, RAW_TRACEPOINT, op};
 use crate::task::cached_status;
 
-type Program = LazyLock<io::Result<OwnedFd>>;
-
-const INODE: Field = ("file", "f_inode");
+pub(super) const INODE: Field = ("file", "f_inode");
 const PRIVATE: Field = ("file", "private_data");
 
 /// Whether anybody has locked it since it was last read in from its server.

@@ -3,6 +3,7 @@
 mod counter;
 mod drops;
 mod fuse;
+mod gauges;
 pub mod inspect;
 
 use std::fs::File;
@@ -14,6 +15,7 @@ use rustix::io::Errno;
 pub use self::counter::{count, is_mapped_for_stores};
 pub use self::drops::Drops;
 pub use self::fuse::fuse_never_stores;
+pub use self::gauges::Gauge;
 use crate::task::cached_status;
 
 fn system_of(file: impl AsFd) -> Option<FileSystem> {
