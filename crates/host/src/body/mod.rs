@@ -67,6 +67,8 @@ struct Body {
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
+    /// Where its present private mappings of files are known to have been writable. Home already watches those pages.
+    once_writable: Vec<Range<u64>>,
     /// Its CPU time at its last access to that, or else at its arrival.
     accessed_at_ns: u64,
     semaphores: shared_memory::Semaphores,
@@ -136,6 +138,7 @@ impl Body {
             family: Default::default(),
             regions,
             watched: Vec::new(),
+            once_writable: Vec::new(),
             accessed_at_ns: 0,
             semaphores: Default::default(),
             held_lock: Default::default(),

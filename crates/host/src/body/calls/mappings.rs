@@ -8,12 +8,13 @@ use roam_abi::table::Duty;
 use roam_abi::table::exact::MAP_HINTS;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
-use roam_os::maps::{self, Region};
+use roam_os::maps;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{Outcome, Request};
 use roam_protocol::marshal::{Packet, Receipt};
+use roam_protocol::ranges;
 use roam_stub::layout::ZONE;
 
 use super::Then;
@@ -127,6 +128,7 @@ impl Body {
         if let Ok(opened) = &mapped {
             let mut args = mapping.args;
             args[4] = opened.descriptor() as u64;
+            self.note_new_copy(pages(args[0], args[1]));
             if mapping.takes_copy {
                 args[3] |= libc::MAP_POPULATE as u64;
             }
@@ -228,13 +230,24 @@ impl Body {
             && outputs(thread, nr, args).iter().any(is_left_out)
     }
 
+    pub fn note_new_copy(&mut self, range: Range<u64>) {
+        self.once_writable = ranges::subtract(&self.once_writable, &[range]);
+    }
+
     pub async fn on_protect(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
         let (range, len, protection) = (pages(args[0], args[1]), args[1], args[2] as i32);
-        let concerns_home = |region: Region| {
-            let watched = if region.shared { libc::PROT_EXEC } else { libc::PROT_EXEC | libc::PROT_WRITE };
-            region.inode != 0 && protection & !region.protection & watched != 0
-        };
-        if protection & !libc::PROT_READ != 0 && self.regions.overlapping(range.clone()).any(concerns_home) {
+        let mut concerns_home = false;
+        for region in self.regions.overlapping(range.clone()).filter(|region| region.inode != 0) {
+            let part = ranges::intersect(std::slice::from_ref(&range), std::slice::from_ref(&region.range));
+            // A replay begins without this knowledge, and must ask what its first run has asked.
+            if !region.shared && region.protection & libc::PROT_WRITE != 0 && !self.session.is_logged {
+                self.once_writable = ranges::union(&self.once_writable, &part);
+            }
+            let is_watched = region.shared || ranges::subtract(&part, &self.once_writable).is_empty();
+            let asked = if is_watched { libc::PROT_EXEC } else { libc::PROT_EXEC | libc::PROT_WRITE };
+            concerns_home |= protection & !region.protection & asked != 0;
+        }
+        if concerns_home {
             self.ask(tid, Request::MayProtect(range, protection), Then::Protect(args))
         } else if self.allocations.is_doubtful(len) {
             self.allocate(tid).await

@@ -52,6 +52,7 @@ impl Body {
             Script::one(&tracee, libc::SYS_munmap, &[result as u64, len]).await?;
             return Ok(Lookup::Unknown);
         }
+        self.note_new_copy(pages(result as u64, len));
         let (range, deferring) = (pages(result as u64, len), &mut self.deferring);
         if !deferring.mapped_leases.ends_with(leases) {
             deferring.mapped_leases.extend(leases);
