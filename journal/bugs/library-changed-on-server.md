@@ -1,9 +1,14 @@
-# A library that is rewritten on a server shows old bytes for 250 ms
+# A library that was rewritten on a server showed old bytes for 250 ms
 
 **Found by** a model reading the code.
 
-**Cause.** [Libraries are looked at less often than data](../cause-changes-without-events.md#other-clients), and a reply waits only a second for a server's word.
+**Cause.** [Libraries were looked at less often than data](../cause-changes-without-events.md#other-clients). To treat 200 of them as data made a call home take 1.7 ms where it took 0.13. And a FUSE mount without `allow_other` gives the keeper no cached status at all.
 
-**Open.** `tests/cases/library-changed-on-server` shows it. The exact way is to treat libraries as data. With 200 files of bindfs mapped, a call home took 1.7 to 1.8 ms as data, against 0.12 to 0.14 ms as libraries.
-That time is the tracing thread's, so a whole Python job on NFS would get some 600 calls a second. A library that is rewritten in place natively crashes its programs, so the old bytes are the lesser bug.
-The slow server and FUSE without `allow_other` have had no attempt, and the case does not show them.
+**Fix.** Before each reply, one BPF program reads the length and time in all their inodes (`home/src/files/signs.rs`). That works on a private mount too. Without BPF each gets a `statx`.
+On FUSE the server is also asked after each open or read at home, about all such libraries at once. CVMFS and squashfuse are spared that.
+
+**Cost.** With 200 libraries of bindfs mapped, a call home takes 130 to 139 µs where it took 107 to 109. Eight starts of Python with numpy from bindfs take 3.3 s, against 3.2 to 3.3. NFS was not tried.
+
+**Tests.** `tests/cases/library-changed-on-server` and `changed-on-private-mount`.
+
+**Open.** A reply waits only a second for a server's word (`changed-on-slow-server`). To wait longer, or to come home, would hang a process on a server that it natively does not need.

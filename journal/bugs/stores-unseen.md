@@ -13,4 +13,4 @@
 
 **Cost.** A process stays at home if it maps over 256 KB of tmpfs from a descriptor for writing, or holds such a descriptor of an overlay's mapped file. Without BPF, each mapped file that is not installed software is looked at before each reply.
 
-**Open.** A later store to an installed library shows up to 250 ms late (`stored-to-installed-library`). Two exact ways were weighed and not built. To watch its opens wakes every keeper at each `exec` on the machine, and fills the inotify queue of a paused one. To look before each reply takes some 200 calls.
+A later store to an installed library [was mended afterwards](stored-to-installed-library.md).

@@ -9,4 +9,4 @@
 **Fix.** Libraries and executable files are taken to have no writer. The test is `tests/cases/unspread-without-bpf`.
 
 **Open.** Mapped data still keeps a process at home (`data-unspread-without-bpf`).
-And a store to a file with an execute bit is missed again: `stored-without-bpf` fails if its tables get `chmod +x`.
+And a store to a file with an execute bit is missed again [on tmpfs](stored-to-installed-library.md).

@@ -48,6 +48,8 @@ pub struct Held {
     /// How often it has been opened or read at home, and how many of those came before its server was last asked about it.
     pub(super) uses: Locked<u64>,
     pub(super) confirmed_uses: Locked<u64>,
+    /// Locked while its server is being asked, so that processes which need the same answer share it.
+    pub(super) asking: Mutex<()>,
     /// Set if it is on a server, and a body has a copy for a shared mapping.
     pages: OnceLock<Arc<CachedPages>>,
     pub(super) pushes: Pushes,
@@ -89,6 +91,7 @@ impl Watch {
                 opened,
                 uses,
                 confirmed_uses,
+                asking: Mutex::default(),
                 pages,
                 pushes,
                 canaries,
@@ -136,8 +139,18 @@ impl Held {
         let may_differ = writers::is_mapped_for_stores(self.file.place.as_fd())
             || (server.hides_mapped_writes() || server.copies_up()) && has_had_writer()
             || self.pages.get().is_some_and(|pages| pages.differ.get())
-            || self.file.cached_version().is_some_and(|version| version.stamp() != self.watch.stamp);
+            || self.has_new_stamp();
         !may_differ || self.has_same_bytes()
+    }
+
+    /// As far as home's kernel knows.
+    pub(super) fn has_new_stamp(&self) -> bool {
+        self.file.cached_stamp().is_some_and(|stamp| stamp != self.watch.stamp)
+    }
+
+    /// Whether it has been used at home since its server was last asked, and its status would not show what the user found.
+    pub fn is_unconfirmed_code(&self) -> bool {
+        self.file.server.status_may_lag() && self.confirmed_uses.get() < self.uses.get() && !self.file.is_served_data()
     }
 
     /// False for a file that is too large to compare before each reply, or on a server.
@@ -232,8 +245,7 @@ impl Held {
     }
 
     pub(super) fn note_length(&self) {
-        // A FUSE mount that refuses the keeper gives an empty status.
-        let len = self.file.cached_version().filter(Version::is_file).map(|version| version.len);
+        let len = self.file.cached_stamp().map(|stamp| stamp.len);
         self.least_len.update(|least| len.into_iter().chain(least).min());
     }
 

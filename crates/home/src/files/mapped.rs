@@ -11,6 +11,7 @@ use roam_os::disk::HeldFile;
 use roam_os::maps::Region;
 use roam_os::task::{path_of, reopen};
 use roam_os::tracee::Tracee;
+use roam_os::writers::Gauge;
 use roam_os::{private_mounts, room, writers};
 use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
 
@@ -87,8 +88,8 @@ impl Mapped {
         self.is_library || room::is_installed(&*self.place)
     }
 
-    /// Whether it is on a server, and neither a library nor a running program. A process has hundreds of those, and would
-    /// crash if one were rewritten, so they are looked at less often.
+    /// Whether it is on a server, and neither a library nor a running program. A process has hundreds of those, so they
+    /// are looked at only when there is a sign of a change.
     pub fn is_served_data(&self) -> bool {
         !self.server.is_local() && !self.is_library && !writers::count(self.place.as_fd()).is_ok_and(|count| count < 0)
     }
@@ -160,6 +161,15 @@ impl Mapped {
     pub fn cached_version(&self) -> Option<Version> {
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
         statx(&self.place, "", how, StatxFlags::BASIC_STATS).ok().map(Version::of)
+    }
+
+    /// As `cached_version`, but with BPF on any mount.
+    pub fn cached_stamp(&self) -> Option<Stamp> {
+        self.cached_version().filter(Version::is_file).map(|version| version.stamp()).or_else(|| {
+            let readings = Gauge::read_all(&Gauge::of_stamp(self.place.as_fd()).ok()?).ok()?;
+            let [len, seconds, nanoseconds] = readings.try_into().ok()?;
+            Some(Stamp { len, modified: (seconds as i64, nanoseconds as u32) })
+        })
     }
 
     /// `None` if only the file's server can say.

@@ -8,6 +8,7 @@ pub mod mapped;
 mod overlays;
 mod pushes;
 pub mod server;
+mod signs;
 pub mod sources;
 pub mod stores;
 pub mod watches;
@@ -111,6 +112,9 @@ impl Files {
         }
         let is_constant = file.is_constant(&version);
         let is_exposed = !is_constant && has_hidden_writer(file, len).await.with_context(|| doing("looking at"))?;
+        if is_constant || !file.server.is_local() || writers::count(file.place.as_fd()).is_err() {
+            self.watches.heed_signs_of(&held);
+        }
         if is_exposed || !self.watches.look_at(&held, false) {
             self.watches.end(file.identity);
             bail!("it maps {}, which a writer could change unseen", file.name().display());

@@ -6,6 +6,7 @@
 use super::held::{Held, Watch};
 use super::inotify::{Client, Event, Inotify};
 use super::mapped::{Identity, Mapped, SETTLED_S, Version};
+use super::signs::Signs;
 use roam_os::locked::Locked;
 use std::collections::HashMap;
 use std::io;
@@ -46,18 +47,21 @@ pub struct Changes {
     count: AtomicU64,
     /// How many of inotify's events `count` takes in.
     events: AtomicU64,
+    signs: Signs,
 }
 
 impl Changes {
     /// The count with all the writes that have returned by now. `None` if the tracing thread has yet to look at some.
     pub fn current(&self) -> Option<u64> {
-        (self.inotify.count(Client::MappedFiles) == self.events.load(SeqCst)).then(|| self.count.load(SeqCst))
+        // In this order, since a writer who has gone again has left an event.
+        (self.signs.raised().is_empty() && self.inotify.count(Client::MappedFiles) == self.events.load(SeqCst))
+            .then(|| self.count.load(SeqCst))
     }
 }
 
 impl Watches {
     pub fn new(inotify: Arc<Inotify>) -> Self {
-        let changes = Arc::new(Changes { inotify, count: 0.into(), events: 0.into() });
+        let changes = Arc::new(Changes { inotify, count: 0.into(), events: 0.into(), signs: Signs::default() });
         let (looking, watched, polled, suspects, stale) = Default::default();
         Self { looking, watched, polled, suspects, stale, changes, writes: 0.into(), has_changed: Notify::new() }
     }
@@ -70,6 +74,7 @@ impl Watches {
             return Ok(watch.hold(file));
         }
         let uses = match () {
+            () if file.server.status_may_lag() => WatchFlags::OPEN | WatchFlags::ACCESS,
             () if file.is_constant(&version) => WatchFlags::empty(),
             () if file.is_served_data() => WatchFlags::OPEN | WatchFlags::ACCESS,
             () => WatchFlags::OPEN,
@@ -103,6 +108,11 @@ impl Watches {
         Some(held)
     }
 
+    /// For a file that can change with no event, although it is no suspect.
+    pub fn heed_signs_of(&self, held: &Arc<Held>) {
+        self.changes.signs.add(held);
+    }
+
     /// Whether the file is as it was copied, or can be copied. If that could end without an event, it becomes a suspect.
     pub fn look_at(&self, held: &Arc<Held>, has_lost_writer: bool) -> bool {
         let _looking = self.looking.lock();
@@ -129,14 +139,26 @@ impl Watches {
             Some(false) => return,
             None => {}
         }
-        let uses = held.uses.get();
-        if held.confirmed_uses.get() < uses && held.file.is_served_data() {
-            let answer = tokio::time::timeout(SERVER_PATIENCE, held.file.servers_version()).await;
-            if answer.is_ok_and(|answer| answer.is_ok_and(|version| version.stamp() != held.watch.stamp)) {
-                self.end(held.file.identity);
-            }
-            held.confirmed_uses.update(|confirmed| confirmed.max(uses));
+        if held.confirmed_uses.get() < held.uses.get() && held.file.is_served_data() {
+            self.confirm(held).await;
         }
+    }
+
+    /// Counts the file as changed if its server has another status, once all the uses that are known by now have been made.
+    pub async fn confirm(&self, held: &Held) {
+        let uses = held.uses.get();
+        let asking = async {
+            let _turn = held.asking.lock().await;
+            if held.confirmed_uses.get() < uses {
+                let (uses, answer) = (held.uses.get(), held.file.servers_version().await);
+                if answer.is_ok_and(|version| version.stamp() != held.watch.stamp) {
+                    self.end(held.file.identity);
+                }
+                held.confirmed_uses.update(|confirmed| confirmed.max(uses));
+            }
+        };
+        let _ = tokio::time::timeout(SERVER_PATIENCE, asking).await;
+        held.confirmed_uses.update(|confirmed| confirmed.max(uses));
     }
 
     /// Counts the file as changed if the pages that home's kernel has dropped by now come back with other bytes.
@@ -245,6 +267,7 @@ impl Watches {
     /// Takes in the writes that have returned by now.
     pub fn catch_up(&self) {
         let _looking = self.looking.lock();
+        self.look_at_all(self.changes.signs.raised());
         let is_shown =
             |watch: Arc<Watch>| watch.is_shown_unchanged() && watch.held().is_some_and(|it| self.look_at(&it, false));
         let is_stale = |watch: &Weak<Watch>| !watch.upgrade().is_some_and(is_shown);
@@ -277,6 +300,10 @@ impl Watches {
         let is_use = event == ReadFlags::OPEN || event == ReadFlags::ACCESS;
         watch.held().map_or(is_use, |held| {
             held.uses.update(|uses| uses + 1);
+            // Only the tracing thread can have a reply wait for the server.
+            if held.is_unconfirmed_code() {
+                self.changes.count.fetch_add(1, SeqCst);
+            }
             (is_use || event == ReadFlags::CLOSE_WRITE) && self.look_at(&held, !is_use)
         })
     }
@@ -294,9 +321,7 @@ impl Watches {
                 () = self.changes.inotify.filled(Client::MappedFiles) => {}
                 () = tokio::time::sleep_until(round) => {
                     let held = self.watched.borrow().values().filter_map(|it| it.upgrade()?.held()).collect::<Vec<_>>();
-                    // Opens of installed software are not watched.
-                    let may_change = |held: &Arc<Held>| !held.file.server.is_local() || held.writers() > 0;
-                    self.look_at_all(held.into_iter().filter(may_change).collect());
+                    self.look_at_all(held.into_iter().filter(|held| !held.file.server.is_local()).collect());
                     round = Instant::now() + POLL;
                 }
             }
