@@ -1,0 +1,9 @@
+# `MADV_DOFORK` misses shared memory inside its range
+
+**Found by** a model testing the core.
+
+**How it showed.** A guest gave `MADV_DOFORK` for a range that began in private memory and ended in shared memory that had `MADV_DONTFORK`. Its child touched the shared part, stood still for 20 s and ended by SIGPWR, with no fault. Under `--recover` it died of SIGSEGV.
+
+**Cause,** by reading. `filter::watch` and `is_false_alarm` look only at the range's first address. So the body takes the advice back and the deputy does not, and the child's deputy lacks the mapping.
+
+**Open.** `tests/programs/regressions/advice-across-shared.c` shows it.
