@@ -1,0 +1,19 @@
+# A confined job cannot give a file one of its user's other groups
+
+Found by a model testing the researcher's commands, at 1505b09d. Still open; no fix has been tried.
+
+## How it shows
+The user is also in a team's group, and a file in the job's folder has that group and mode 660. Under `--confine`, at home and away:
+
+| command | natively | confined |
+|---|---|---|
+| `sed -i`, `cp -p`, `gzip` | keep the group | succeed, and the file has the user's primary group, still with mode 660 |
+| `xz`, `rsync -a` of a folder, `chgrp` | succeed | fail with "Invalid argument" |
+
+So the team loses its access in silence, and the primary group gains it. It breaks B13. The documents say only that such files *seem* to belong to `nobody`.
+
+## Cause
+`os/src/confine/mod.rs` maps only the primary group into the job's user namespace. `stat` gives 65534 for any other, and `chown` to that or to the real number gives EINVAL.
+
+## Test
+`tests/cases/confined-loses-group`, which is expected to fail. It failed 4 of 4 runs, each after the same edit without `--confine` had kept the group.
