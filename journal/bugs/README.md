@@ -511,6 +511,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [removed-folder-lives](removed-folder-lives.md) | An open folder outlived its removal |
 | [renamed-input-not-replayed](renamed-input-not-replayed.md) | A renamed input on a short disk is lost to a replay |
 | [renewed-pool-stays-home](renewed-pool-stays-home.md) | A pool that renews its workers never leaves home |
+| [repeated-signal-while-held](repeated-signal-while-held.md) | A held program did not act on a second SIGUSR1 |
 | [replaced-mapping](replaced-mapping.md) | A process could not come home after it had mapped one file over another |
 | [replay-after-many-deletions](replay-after-many-deletions.md) | Files that ended processes had deleted cost a living one its recovery |
 | [replay-after-many-maps](replay-after-many-maps.md) | One process's many files made all others unrecoverable |

@@ -24,4 +24,4 @@ A program that takes more than 2 MB on its way out is held again, on a full home
 A second engineer sent SIGTERM to other programs on a full home. One whose handler calls `exec`, one that stops itself in its handler, one that looks at its flag every 4 MB, and a threaded one that ends at once all ended.
 Threaded ones that need 30 ms to end did not, although they had at `a224000`. [That is mended](growing-sibling.md). This case and `requests-fill-home` fail at `a224000`.
 
-`tests/cases/repeated-signal-while-held` shows what is still open: a held Python program does not act on a second SIGUSR1.
+Other signals [got the same later](repeated-signal-while-held.md).

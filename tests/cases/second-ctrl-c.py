@@ -1,4 +1,4 @@
-"""Grows until it is held. Ends at its second signal of the kind named, as programs do that first try to stop gracefully."""
+"""Grows until it is held. Ends at its second signal of the kind named, or $MORE later, as programs do that first try to stop gracefully."""
 import mmap, os, signal, sys, time
 
 
@@ -19,11 +19,12 @@ def on_second(*_):
 
 def on_first(*_):
     dawdle()
-    signal.signal(signal.Signals[sys.argv[3]], on_second)
+    if not next(more, False):
+        signal.signal(signal.Signals[sys.argv[3]], on_second)
     print("stopping", flush=True)
 
 
-pages = []
+pages, more = [], iter([True] * int(os.environ["MORE"]))
 signal.signal(signal.Signals[sys.argv[3]], on_first)
 memory = mmap.mmap(-1, int(sys.argv[1]) << 20, mmap.MAP_PRIVATE)
 memory.madvise(mmap.MADV_NOHUGEPAGE)

@@ -6,8 +6,8 @@
 //!
 //! A handler that grows would still fill it, bit by bit. So once one has, its signal waits until home has room.
 //!
-//! A sample may also come before the main loop has seen a flag that the handler has set. So after a request to end, the
-//! process runs until it has taken some memory, however slow the machine is (journal/bugs/slow-ctrl-c.md).
+//! A sample may also come before the main loop has seen a flag that the handler has set. So after a request to end, or any
+//! `kill`, the process runs until it has taken some memory, however slow the machine is (journal/bugs/slow-ctrl-c.md).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -115,7 +115,9 @@ impl Process {
     /// A thread of a process that is held, has a turn or is briefly awake is about to run a handler.
     pub(super) fn wake_for_handler(&mut self, tid: Pid, signal: i32) -> io::Result<()> {
         let times = self.wakes.count(signal, Instant::now());
-        if REQUESTS_TO_END.contains(&signal) && times <= MOST_REQUESTS && self.placing.lacks_memory_at_home() {
+        let is_request =
+            REQUESTS_TO_END.contains(&signal) || self.thread(tid)?.tracee.signal_info()?.code() == libc::SI_USER;
+        if is_request && times <= MOST_REQUESTS && self.placing.lacks_memory_at_home() {
             let are_others_held =
                 self.threads.len() > 1 && (self.record.is_held_here() || self.wakes.is_for_one_thread());
             let is_first = are_others_held && self.placing.is_held_on_full_home();
