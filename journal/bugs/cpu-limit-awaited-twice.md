@@ -8,5 +8,13 @@ A process that has computed on a host, and is back at home, takes two SIGXCPUs f
 ## Cause
 The kernel's second signal is dropped at its stop. One that is taken by `sigwait` or a signalfd makes none.
 
-## State
-Open. `tests/cases/cpu-limit-awaited-twice` shows it, and is expected to fail.
+## Fix
+After each of the keeper's warnings the process is made to raise its soft limit, as Linux would have. That takes no privilege. The kernel then never reaches the limit that was warned of.
+A process that is away does so on its return.
+
+## Test
+`tests/cases/cpu-limit-awaited-twice`.
+
+## Cost, and what is left
+One stop and three calls for each warning. A process with a seccomp filter of its own is not made to call, and a guest still reads its old limit: `tests/programs/regressions/cpu-limit-stays-away.c`.
+If the kernel's warning is due within the moment of that stop, it still comes.

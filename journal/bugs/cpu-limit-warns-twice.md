@@ -20,4 +20,4 @@ The first attempt raised the soft limit with each warning, as Linux does. That n
 `tests/cases/cpu-limit-warns-twice`.
 
 ## Cost, and what is left
-The soft limit that a program reads does not rise with the keeper's warnings. One that takes SIGXCPU by `sigwait` or a signalfd makes no stop, and can still get it twice.
+One that takes SIGXCPU by `sigwait` or a signalfd makes no stop. [That was mended later](cpu-limit-awaited-twice.md).

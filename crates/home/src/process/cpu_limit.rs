@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use roam_os::procfs::{self, Limit};
 use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
 use tokio::time::Instant;
 
+use crate::process::Process;
+use crate::process::stops::filters::call_with_words;
 use crate::record::{Mail, Record};
 
 const NS_PER_S: u64 = 1_000_000_000;
@@ -21,6 +24,8 @@ pub struct CpuWatch {
     /// The whole seconds at which it, and its latest vfork child, last got SIGXCPU from the keeper.
     warned_s: Option<u64>,
     warned_child: Option<(i32, u64)>,
+    /// The limit at which the keeper has warned it. Linux raises that with each warning, and would otherwise give one more.
+    passed: Option<Limit>,
     /// The soft limits on memory, as they were at the last look.
     on_memory: Option<[u64; 3]>,
 }
@@ -49,7 +54,11 @@ impl CpuWatch {
         if !record.is_moving() && self.on_memory.replace(now).is_some_and(|before| before != now) && record.is_away() {
             record.post(Mail::Limited);
         }
-        enforce(&thread, limit, record.cpu_ns(), |used_s| self.warned_s.replace(used_s) != Some(used_s))
+        enforce(&thread, limit, record.cpu_ns(), |used_s| {
+            let is_new = self.warned_s.replace(used_s) != Some(used_s);
+            self.passed = is_new.then_some(limit).or(self.passed);
+            is_new
+        })
     }
 
     pub fn check_vfork_child(&mut self, child: &Tracee, limit: Limit, used_ns: u64) -> io::Result<()> {
@@ -65,6 +74,41 @@ impl CpuWatch {
         let is_warned = |[limit]: [Limit; 1]| limit.soft <= warned_s + 1;
         Ok(thread.signal_info()?.code() == libc::SI_KERNEL
             && procfs::limits(thread.tid(), [libc::RLIMIT_CPU]).is_ok_and(is_warned))
+    }
+}
+
+impl Process {
+    /// Only the process itself is sure to have the right to raise its limit, so one of its threads has to be parked for that.
+    pub fn stop_to_raise_cpu_limit(&self) {
+        let awake = self.threads.values().find(|thread| self.may_wake(thread));
+        if let Some(thread) = awake.filter(|thread| self.must_raise_cpu_limit(Pid(thread.tracee.tid()))) {
+            let _ = thread.tracee.interrupt();
+        }
+    }
+
+    pub fn must_raise_cpu_limit(&self, tid: Pid) -> bool {
+        let can_call = || {
+            self.role.is_native()
+                && self.is_own_thread(tid)
+                && self.filters.allow_keepers_calls()
+                && !self.filters.has_own
+        };
+        self.cpu_watch.passed.is_some() && can_call()
+    }
+
+    /// The thread is parked. A limit that has changed since the warning stays as it is.
+    pub async fn raise_cpu_limit(&mut self, tid: Pid) -> io::Result<()> {
+        let (Some(passed), Some(warned_s)) = (self.cpu_watch.passed.take(), self.cpu_watch.warned_s) else {
+            return Ok(());
+        };
+        let thread = self.thread(tid)?.tracee.clone();
+        let [now] = procfs::limits(thread.live_tid()?, [libc::RLIMIT_CPU])?;
+        if (now.soft, now.hard) == (passed.soft, passed.hard) {
+            let limit = |_| vec![warned_s + 1, now.hard];
+            // If this fails, `is_repeat` still drops most of the kernel's warnings.
+            let _ = call_with_words(&thread, libc::SYS_setrlimit, &[libc::RLIMIT_CPU.into()], limit).await;
+        }
+        Ok(())
     }
 }
 

@@ -132,6 +132,7 @@ impl Process {
             Timer::Round => Box::pin(self.throttle()).await?,
             Timer::CpuLimit => {
                 self.cpu_watch.check(&self.record, self.any_thread())?;
+                self.stop_to_raise_cpu_limit();
                 Box::pin(self.limit_vfork_children()).await?
             }
             Timer::Passing => self.finish_passing(|passing| passing.deadline <= Instant::now())?,

@@ -153,7 +153,7 @@ impl Process {
         }
     }
 
-    fn may_wake(&self, thread: &Thread) -> bool {
+    pub fn may_wake(&self, thread: &Thread) -> bool {
         thread.group == self.pid && !thread.is_parked() && !thread.is_held() && !thread.has_native_call
     }
 
@@ -319,22 +319,36 @@ fn table_size(thread: &Tracee) -> io::Result<i32> {
 
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 
-/// Puts a filter on every thread of a process, which may have no stub. It passes through pages of its own, since the other threads
-/// are running and this one's stack may be tiny.
+/// Puts a filter on every thread of a process.
 async fn wear(thread: &Tracee, filter: &[Instruction]) -> anyhow::Result<()> {
+    let words = |page| {
+        let header = [filter.len() as u64, page + size_of::<libc::sock_fprog>() as u64];
+        header.into_iter().chain(filter.iter().map(Instruction::word)).collect()
+    };
+    let flags =
+        libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    call_with_words(thread, libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags], words).await
+}
+
+/// Has a process that may have no stub make a call, whose last argument points to words that may depend on their address.
+/// They pass through pages of their own, since the other threads are running and this one's stack may be tiny.
+pub async fn call_with_words(
+    thread: &Tracee,
+    nr: i64,
+    first_args: &[u64],
+    words: impl Fn(u64) -> Vec<u64>,
+) -> anyhow::Result<()> {
     anyhow::ensure!(thread.registers()?.is_64_bit(), "it is a 32-bit program");
     let site = deputy::call_site(thread)?;
     roam_image::thread::abort_sequence(thread, thread.rseq()?)?;
     let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-    let len = (size_of::<libc::sock_fprog>() + size_of_val(filter)) as u64;
+    let len = size_of_val(&words(0)[..]) as u64;
     let page = call_at(thread, site, libc::SYS_mmap, [0, len, protection as u64, flags as u64, u64::MAX, 0]).await?;
-    let header = [filter.len() as u64, page + size_of::<libc::sock_fprog>() as u64];
-    let words: Vec<_> = header.into_iter().chain(filter.iter().map(Instruction::word)).collect();
-    let flags =
-        libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
-    thread.write_words(page, &words)?;
-    let worn =
-        call_at(thread, site, libc::SYS_seccomp, [libc::SECCOMP_SET_MODE_FILTER.into(), flags, page, 0, 0, 0]).await;
+    thread.write_words(page, &words(page))?;
+    let mut args = [0; 6];
+    args[..first_args.len()].copy_from_slice(first_args);
+    args[first_args.len()] = page;
+    let made = call_at(thread, site, nr, args).await;
     call_at(thread, site, libc::SYS_munmap, [page, len, 0, 0, 0, 0]).await?;
-    Ok(worn.map(drop)?)
+    Ok(made.map(drop)?)
 }

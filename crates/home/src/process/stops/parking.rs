@@ -145,6 +145,9 @@ impl Process {
             self.review_actions(tid)?;
             self.settle_mask(tid).await?;
         }
+        if self.must_raise_cpu_limit(tid) && !self.thread(tid)?.tracee.is_job_stopped() {
+            Box::pin(self.raise_cpu_limit(tid)).await?;
+        }
         if self.role.is_native() {
             self.review_spent_handlers(tid)?;
             if !self.program.spent_handlers.is_empty() {
