@@ -45,7 +45,7 @@ fi
 
 %postun
 if [ "$1" = 0 ]; then
-  rm -rf /var/cache/roam
+  rm -rf /var/cache/roam || true
 fi
 
 %files

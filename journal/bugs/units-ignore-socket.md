@@ -1,9 +1,9 @@
 # With the setting `socket`, a shutdown or a suspend loses every guest
 
-Found by a model reading the units.
+Found by a model reading the units, and shown by another that tested the operator's tools.
 
 ## How it shows
-The units run `roam drain --shutdown` with no `$ROAM_SOCKET`. It finds no daemon and no runner, and succeeds with the guests still there.
+The units run `roam drain --shutdown` with no `$ROAM_SOCKET`. It finds no daemon and no runner, and succeeds with the guests still there. `roam doctor` says that no daemon runs.
 
 ## Cause
 Commands knew only the default path and the variable.

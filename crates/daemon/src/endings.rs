@@ -1,5 +1,7 @@
 //! The ends of this home's jobs: bringing one about, waiting for one, recording it, and learning of those that nobody reported.
 
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -150,8 +152,10 @@ impl Daemon {
         spawn_local(self.clone().watch_unheard_jobs());
     }
 
-    /// A keeper may end before it has found this daemon, or speak another protocol. Its file then tells of its end.
+    /// A keeper may end before it has found this daemon, or speak another protocol. Its file then tells of its losses and its end.
     async fn watch_unheard_jobs(self: Rc<Self>) {
+        // The length of each job's file at the last reading, and its losses.
+        let mut read_so_far = BTreeMap::<u64, (u64, usize)>::new();
         loop {
             sleep(UNHEARD_CHECK).await;
             let unheard: Vec<_> = self.history.borrow().unheard().cloned().collect();
@@ -160,8 +164,14 @@ impl Daemon {
             }
             for (user, row) in unheard {
                 let job = row.job;
+                let (bytes, known_losses) = read_so_far.get(&job).copied().unwrap_or_default();
+                // A keeper of this protocol tells of its losses itself, once it has come.
+                let has_orphans = !self.versions.orphans.borrow().is_empty();
+                let has_news = move |file: &File| has_orphans && file.metadata().is_ok_and(|it| it.len() != bytes);
                 let look = move |state: &Path| match job_files::open(state, job) {
-                    Ok(file) if job_files::has_keeper(&file) => None,
+                    Ok(file) if job_files::has_keeper(&file) => {
+                        has_news(&file).then(|| job_files::read(state, file))?
+                    }
                     file => file.ok().and_then(|file| job_files::read(state, file)).or_else(|| {
                         let (losses, unfinished) = Default::default();
                         Some(SavedJob {
@@ -175,10 +185,10 @@ impl Daemon {
                     }),
                 };
                 let is_unheard = || self.history.borrow().unheard().any(|(_, row)| row.job == job);
-                if let Some(saved) =
-                    self.state.on_disk(look).await.flatten().filter(|saved| !saved.row.running && is_unheard())
-                {
-                    saved.losses.into_iter().for_each(|loss| self.history.borrow_mut().keep(user, loss));
+                let Some(saved) = self.state.on_disk(look).await.flatten().filter(|_| is_unheard()) else { continue };
+                read_so_far.insert(job, (saved.bytes, saved.losses.len()));
+                self.history.borrow_mut().catch_up(user, saved.losses.into_iter().skip(known_losses));
+                if !saved.row.running {
                     self.history.borrow_mut().keep_unfinished(user, saved.unfinished);
                     self.finish_job(user, saved.row, saved.has_end.then_some(saved.bytes));
                 }

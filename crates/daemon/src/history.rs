@@ -95,15 +95,28 @@ impl History {
         self.keep(user, event);
     }
 
-    /// The same for an event that is no news.
+    /// The same for losses that this daemon may have heard of.
+    pub fn catch_up(&mut self, user: User, losses: impl IntoIterator<Item = Event>) {
+        for loss in losses {
+            if !self.has_loss(&loss) {
+                self.record(user, loss);
+            }
+        }
+    }
+
+    /// A loss while there was no daemon is heard of twice: from the job's file, and from its keeper.
+    fn has_loss(&self, event: &Event) -> bool {
+        let is_same =
+            |loss: &Event| (loss.job, loss.pid) == (event.job, event.pid) && (loss.time - event.time).abs() < 1e-3;
+        self.losses.iter().any(|(_, loss)| is_same(loss))
+    }
+
+    /// For an event that is no news.
     pub fn keep(&mut self, user: User, mut event: Event) {
         event.reason = cut(&event.reason).to_owned();
         let size = 1 + event.text_bytes() / TEXT_BYTES;
         if event.kind == EventKind::Lost {
-            // A loss while there was no daemon is heard of twice: from the job's file, and from its keeper.
-            let is_same =
-                |loss: &Event| (loss.job, loss.pid) == (event.job, event.pid) && (loss.time - event.time).abs() < 1e-3;
-            if self.losses.iter().any(|(_, loss)| is_same(loss)) {
+            if self.has_loss(&event) {
                 return;
             }
             self.losses.push(user, event.clone(), size);

@@ -79,10 +79,19 @@ impl State {
     }
 
     pub async fn set_draining(&self, draining: bool) -> Result<()> {
-        let path = self.folder.join(DRAINING_FILE);
+        self.mark_drain(self.folder.clone(), draining).await
+    }
+
+    /// For a successor whose state is in another folder.
+    pub async fn pass_drain_to(&self, folder: PathBuf) -> Result<()> {
+        if self.is_draining() { self.mark_drain(folder, true).await } else { Ok(()) }
+    }
+
+    async fn mark_drain(&self, folder: PathBuf, draining: bool) -> Result<()> {
+        let path = folder.join(DRAINING_FILE);
         let changing = format!("changing {}", path.display());
         let change = move |_: &Path| match (draining, path.exists()) {
-            (true, false) => fs::write(&path, ""),
+            (true, false) => fs::create_dir_all(folder).and_then(|()| fs::write(&path, "")),
             (false, true) => fs::remove_file(&path),
             _ => Ok(()),
         };

@@ -17,6 +17,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::FutureExt;
 use roam_net::local::{Greeting, MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_net::version::Protocol;
 use roam_protocol::{NodeId, Peer};
@@ -31,6 +32,8 @@ use crate::{Daemon, Settings};
 
 const FOREIGNER_LIMIT: usize = 4096;
 const IDLE_CHECK: Duration = Duration::from_secs(1);
+/// An awaited program that has refused the settings is asked again after this.
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
 const COMMAND_PATIENCE: Duration = Duration::from_secs(10);
 /// Blocked from before a reload's `exec` until the next program has a handler for it.
 pub const RELOAD_SIGNAL: i32 = rustix::process::Signal::HUP.as_raw();
@@ -166,12 +169,13 @@ pub fn reap_inherited_children() {
 impl Daemon {
     /// Returns when a SIGHUP has asked for a new start, and a program can take over without harm to any job.
     pub async fn successor_is_due(&self, mut hangups: Signal) -> Successor {
-        let mut is_asked = std::env::var_os(INSTALLED_VARIABLE).is_some();
+        let (mut is_asked, mut complaint) = (std::env::var_os(INSTALLED_VARIABLE).is_some(), None);
         loop {
             if !std::mem::take(&mut is_asked) {
+                let pause = sleep(if complaint.is_some() { RETRY_PAUSE } else { Duration::ZERO });
                 tokio::select! {
-                    _ = hangups.recv() => {}
-                    () = self.has_no_jobs(), if self.versions.awaited.get().is_some() => {}
+                    _ = hangups.recv() => complaint = None,
+                    () = pause.then(|()| self.has_no_jobs()), if self.versions.awaited.get().is_some() => {}
                 }
             }
             match self.choose_successor().await {
@@ -180,14 +184,18 @@ impl Daemon {
                     return successor;
                 }
                 Ok(None) => {}
-                Err(error) => tracing::error!("the daemon goes on as it was: {error:#}"),
+                Err(error) => {
+                    let words = format!("{error:#}");
+                    if complaint.replace(words.clone()).as_ref() != Some(&words) {
+                        tracing::error!("the daemon goes on as it was: {words}");
+                    }
+                }
             }
         }
     }
 
     async fn choose_successor(&self) -> Result<Option<Successor>> {
         let (versions, port) = (&self.versions, self.settings.port());
-        versions.awaited.set(None);
         let protocol = protocol_of(&versions.program, port).await?;
         let flags = versions.flags.clone();
         let (changed, settings) = tokio::task::spawn_blocking(|| (last_change(&flags), flags.with_file())).await?;
@@ -195,6 +203,9 @@ impl Daemon {
             settings.iter().all(|settings| settings.socket() == self.settings.socket()) || self.is_without_jobs(),
             "running jobs and guests would not find the new `socket`; reload when there are none"
         );
+        if let Some(state) = settings.iter().map(Settings::state).find(|state| *state != self.settings.state()) {
+            self.state.pass_drain_to(state).await?;
+        }
         if protocol == Protocol::own() || self.is_without_jobs() {
             return Ok(Some(Successor::Installed));
         }
