@@ -29,7 +29,7 @@ A native mapping shows the new bytes once home's kernel has dropped its cached p
 |---|---|
 | Compare the cached status (`AT_STATX_DONT_SYNC`), which asks no server | **Chosen.** It is what home's kernel knows, so it covers NFS, whose opens revalidate, and `stat` on FUSE. |
 | Also ask the server after an open or a read at home, and have the reply wait for that | **Chosen.** FUSE gives new bytes beside an old cached status: the case's mount with `attr_timeout=600`. The wait is 1 s at most, so that a server that hangs does not stall a process that does not need it. |
-| Do both for every file on a server | A Python with scipy on NFS maps some 200 libraries, so each reply would make 200 calls, and none could skip the tracing thread. So libraries and running programs are compared only after an open, and four times a second. |
+| Do both for every file on a server | A Python with scipy on NFS maps some 200 libraries, so each reply would make 200 calls, and none could skip the tracing thread. So libraries and running programs were compared only after an open, and four times a second, until [a cheaper look](bugs/library-changed-on-server.md) was found. |
 
 A new status on the server can bring a process home before home's kernel would have noticed. That costs time only.
 

@@ -16,4 +16,7 @@ So either the change waits for the host, or each call goes home. Linux lets nobo
 
 On a busier machine the read took 21 µs against 430 to 540. Without the cache a start with scipy [costs home more](../leased-view.md#figures) than to make it there, so jobs of Python scripts would not spread. That breaks a promise for each of them. The old answer needs a program that compares clocks with a writer, and is the lesser bug.
 
+**Weighed, not built:** asking home at the first cached call after a clock reading. The clocks' page is read-only, so a reading leaves no trace that the runner could look for, and the stub would need a word of its own in each body and each log.
+Every loop that reads the clock between its reads would pay the second column above. A program that sleeps, or counts cycles, instead of reading a clock would still get the old bytes.
+
 **Open.** `tests/cases/old-bytes-in-cut` shows it.

@@ -15,4 +15,4 @@
 The fix also keeps a guest's plain `mprotect` from the stub, which the tests of hostile guests had used. They now make that call through the stub's gate (`tests/programs/stub.h`), and check what they did before.
 
 **Open.** A truncation on a server from outside the job (`regrown-on-server`). We kept every process with such a writable mapping at home, and the case passed. But then none of them ever spreads, which breaks a promise in plain use, so that was undone.
-Marks on a server were not tried: a fault or a `munmap` that waits for a hung server can hold the keeper's own memory lock.
+Marks on a server [were tried too](regrown-on-server.md).

@@ -7,7 +7,7 @@
 **Cause.** Linux raises the event at the end of the call, after the change can be seen.
 
 **Fix.** Such a call holds the lock of the file or folder until it has raised its event. Before each batch, one run of a BPF program reads the locks of 256 leased inodes at a time (`os/src/writers/gauges.rs`).
-A locked file is revoked. A locked folder is waited for, since only the event names the entry, and after 10 ms it is revoked too.
+A locked file is revoked. A locked folder is waited for, since only the event names the entry, and after 10 ms it is revoked too. All links wait meanwhile, so once such waits have taken a quarter of the time it is revoked sooner.
 
 | other way | why not |
 |---|---|
@@ -15,7 +15,8 @@ A locked file is revoked. A locked folder is waited for, since only the event na
 | flag changing calls at their entry | every keeper would hook every call on the machine |
 | the file system's count of writers | it is kept for each CPU, so a sum can miss a call, and any output would raise it |
 
-**Cost.** In a lab of two nodes, two runs each: with 900 files and folders leased, a call home takes 140 to 163 µs where it took 105 to 109. Eight guests that make 8,000 files in a leased folder take 11% longer.
+**Cost.** In a lab of two nodes, two runs each: with 900 files and folders leased, a call home takes 140 to 163 µs where it took 105 to 109. Eight guests that make 8,000 files in a leased folder take up to 11% longer.
+While four other processes do nothing but make and remove names in a leased folder, a `stat` there and a call home take 290 to 590 µs, where they took 160 to 180.
 
 **Test.** `tests/cases/told-before-event`.
 

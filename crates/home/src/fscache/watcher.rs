@@ -36,6 +36,8 @@ const MOST_WATCHES: u64 = 1 << 14;
 const MOST_LEASES: usize = 1 << 16;
 /// A message waits so long for a call that is changing a folder. Then all that depends on that folder is revoked.
 const CHANGER_PATIENCE: Duration = Duration::from_millis(10);
+/// All links wait meanwhile, so of each second such waits get only a part.
+const CHANGERS_SHARE: u32 = 4;
 const CHANGER_POLL: Duration = Duration::from_micros(20);
 
 const ITSELF: WatchFlags = WatchFlags::ATTRIB.union(WatchFlags::MOVE_SELF).union(WatchFlags::DELETE_SELF);
@@ -76,6 +78,8 @@ pub struct Watcher {
     idle_mounts: IdleMounts,
     /// When a name was last removed that may have been that of a held file.
     pub last_removal: Option<Instant>,
+    /// The share of the time until then has been used for waits.
+    waits_paid_at: Instant,
 }
 
 #[derive(Default)]
@@ -106,6 +110,7 @@ impl Watcher {
             parents,
             idle_mounts,
             last_removal: None,
+            waits_paid_at: Instant::now() - Duration::from_secs(1),
         };
         Ok((watcher, roam_os::watch(deaths)?))
     }
@@ -170,7 +175,9 @@ impl Watcher {
         let (ids, gauges): (Vec<_>, Vec<_>) =
             self.watched.iter().filter_map(|(id, watched)| Some((*id, watched.changer?))).unzip();
         let Ok(changers) = Gauge::read_all(&gauges) else { return self.forget_all() };
-        let end = Instant::now() + CHANGER_PATIENCE;
+        let began = Instant::now();
+        let unused = began.duration_since(self.waits_paid_at).min(Duration::from_secs(1));
+        let end = began + CHANGER_PATIENCE.min(unused / CHANGERS_SHARE);
         for ((id, gauge), changer) in ids.into_iter().zip(gauges).zip(changers).filter(|(_, changer)| *changer != 0) {
             let is_at_it = || !Gauge::read_all(&[gauge]).is_ok_and(|now| now != [changer]);
             // Only the event says which of a folder's names has changed.
@@ -181,6 +188,7 @@ impl Watcher {
                     break;
                 }
                 std::thread::sleep(CHANGER_POLL);
+                self.waits_paid_at = began - unused + began.elapsed() * CHANGERS_SHARE;
             }
         }
     }
