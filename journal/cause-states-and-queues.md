@@ -41,6 +41,4 @@ A process with `EPOLLEXCLUSIVE` in one of its sets stays at home. It is a server
 **The cost.** A process that takes a System V semaphore without a short timeout comes home for each, even if that is free, and placement then
 keeps it there. POSIX semaphores, which Python uses, are not touched.
 
-**What is left.** A deputy still waits on a set that another process has made exclusive, or has sent to it, after it left. The stop for a new filter interrupts such waits as any other.
-
-What is still open shows in `tests/cases/exclusive-in-move`, which is expected to fail.
+**What is left.** A deputy may wait on a set that another process has made exclusive, or has sent to it, after it left. That wait now [stands through a move](standing-calls.md) (`tests/cases/exclusive-in-move`). The stop for a new filter interrupts such waits as any other.

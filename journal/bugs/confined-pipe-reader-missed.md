@@ -8,5 +8,7 @@ A confined guest waits to open a named pipe. While its host's shutdown moves it,
 ## Cause
 `pipe_wait` gives a confined job no stand-in, since the keeper's open would not be confined.
 
-## State
-Open. `tests/cases/confined-pipe-reader-missed` shows it, and is expected to fail.
+## Fix
+The deputy's own open now [stands through the move](../standing-calls.md), so no stand-in is needed.
+
+`tests/cases/confined-pipe-reader-missed` shows it. A return for another thread's call still has the bug: `tests/cases/recalled-at-queue`.

@@ -19,8 +19,9 @@ The second version lost a byte under `--shuffle 5` with a timer. By reading, a s
 By reading, not measured: a move of such a process takes a thread of the keeper's and a millisecond or two, and a job's first move 100 ms more. After that, each open for reading at home takes one more `statx`.
 
 ## What is left
+Shutdowns now [leave the call standing](../standing-calls.md). The stand-in serves only a return that is needed, and a reader that lacks memory at home.
 - At a job's first move, a writer could still meet only the stand-in, if it follows another writer or a signal within the fraction of a millisecond in which it begins. [A case](stand-in-at-first-move.md) shows that.
-- Nothing can stand in at a message queue or for a lingering `close` (`tests/cases/evacuated-at-queue`).
+- Nothing can stand in at a message queue or for a lingering `close` (`tests/cases/recalled-at-queue`).
 - There is no stand-in for a confined job, since the keeper's open would not be confined. Nor is there for `openat2`, or a path that cannot be followed without a file server. Those waits still refuse the moves that can be refused.
 - Passing the file takes three free descriptors. Without them the open fails with EMFILE.
 

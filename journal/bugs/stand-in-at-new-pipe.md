@@ -9,4 +9,4 @@ A reader waits at a pipe, which `rm fifo && mkfifo fifo` then replaces. A writer
 By reading: `PipeWait::of` follows the call's path again, and nothing checks that it leads to the pipe at which the thread waits. The repeated call would follow it again too.
 
 ## State
-A move that can be refused is refused again, and `tests/cases/stand-in-at-new-pipe` shows that. For a guest that has to leave its host it is open: `tests/cases/stand-in-in-shutdown`.
+A move that can be refused is refused again, and `tests/cases/stand-in-at-new-pipe` shows that. A guest that has to leave its host now [keeps its own wait](../standing-calls.md) (`tests/cases/stand-in-in-shutdown`). For one that has to become a process at home it is open: `tests/cases/recalled-at-queue`.

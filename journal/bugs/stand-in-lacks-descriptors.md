@@ -9,4 +9,4 @@ A reader has two free descriptors. A writer comes and goes during its move. The 
 `Receiver::pass` needs a pair of sockets beside the file.
 
 ## State
-A move that can be refused is refused again, and `tests/cases/stand-in-lacks-descriptors` shows that. For a guest that has to leave its host it is open: `tests/cases/stand-in-in-shutdown`.
+A move that can be refused is refused again, and `tests/cases/stand-in-lacks-descriptors` shows that. A guest that has to leave its host now [keeps its own wait](../standing-calls.md) (`tests/cases/stand-in-in-shutdown`). For one that has to become a process at home it is open: `tests/cases/recalled-at-queue`.

@@ -9,4 +9,4 @@ A shell kills its waiting reader during a move, and writes to the pipe 0.2 s lat
 By reading: a stand-in is withdrawn for a signal only when its thread stops for that, which is after the move.
 
 ## State
-A move that can be refused is refused again, and `tests/cases/stand-in-outlives-reader` shows that. For a guest that has to leave its host it is open: `tests/cases/stand-in-in-shutdown`.
+A move that can be refused is refused again, and `tests/cases/stand-in-outlives-reader` shows that. A guest that has to leave its host now [keeps its own wait](../standing-calls.md) (`tests/cases/stand-in-in-shutdown`). For one that has to become a process at home it is open: `tests/cases/recalled-at-queue`.

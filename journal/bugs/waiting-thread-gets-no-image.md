@@ -10,7 +10,10 @@ By reading: since 35176317 `check_waits_for` takes `Cause::Image` for optional, 
 
 ## An attempt that was undone
 The keeper [stood in at the pipe](evacuated-in-fifo-open.md), and the case passed. A model trying to break that then lost bytes in four ways. So the stand-in serves only moves that cannot be refused.
-Nothing can stand in at a message queue. The refusal stays, since it is a lesser bug than [a message that is silently lost](moved-loses-message.md). `roam why` names the wait.
+
+## Fix
+The deputy's thread [stays in its call](../standing-calls.md) while the image is taken, and a replay from that image awaits the reply. Such an image cannot be rewound to.
+The clause of `roam why` for a refused image has gone, and so has its test.
 
 ## Test
-`tests/cases/waiting-thread-gets-no-image`, which is expected to fail.
+`tests/cases/waiting-thread-gets-no-image`.

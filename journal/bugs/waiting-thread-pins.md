@@ -12,5 +12,7 @@ Since 35176317 `check_waits_for` refuses every departure while any thread is in 
 The keeper [stood in at the pipe](evacuated-in-fifo-open.md), and the case passed. A model trying to break that then lost bytes in four ways. So the stand-in serves only moves that cannot be refused.
 Nothing can stand in at a message queue. The refusal stays, since it is a lesser bug than [a message that is silently lost](moved-loses-message.md). `roam why` names the wait.
 
+[Leaving the call standing](../standing-calls.md) mended the same for guests, but cannot serve a departure. Linux gives a thread's vector registers, and takes new ones, only in a stop, and each stop ends the wait. The call's buffers would also have to stay at home.
+
 ## Test
 `tests/cases/waiting-thread-pins`, which is expected to fail.

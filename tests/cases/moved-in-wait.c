@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -73,6 +75,14 @@ static int receive(void) {
     return got < 0;
 }
 
+static void *need_home(void *unused) {
+    while (access("shutdown", F_OK)) usleep(10000);
+    mlockall(MCL_FUTURE);
+    return unused;
+}
+
+static int receive_beside_return(void) { return pthread_create(&(pthread_t){0}, NULL, need_home, NULL) ? 2 : receive(); }
+
 static int send_and_remove(void) {
     int queue = msgget(QUEUE_KEY, 0);
     need(!msgsnd(queue, &message, sizeof message.text, 0) && !msgctl(queue, IPC_RMID, NULL));
@@ -125,6 +135,7 @@ static const struct kind {
     {"fifo-reader", SYS_open, read_fifo, write_and_remove},
     {"last-descriptor", SYS_open, read_by_last_descriptor, write_and_remove},
     {"message", SYS_msgrcv, receive, send_and_remove},
+    {"message-recalled", SYS_msgrcv, receive_beside_return, send_and_remove},
     {"record", SYS_recvfrom, read_record, send_half_record},
     {"stop", SYS_epoll_wait, await_no_event, stop_and_continue},
     {"linger", SYS_close, linger, do_nothing},

@@ -4,7 +4,7 @@
 slow_lab_up() {
     # The delay makes the stop of a move long enough to be met.
     lab_up --nodes 2 --memory 1G --manual --delay 50ms
-    compile n0 moved-in-wait
+    compile n0 moved-in-wait -pthread
 }
 
 # judge_wait EVENT COMMAND...: gives the verdict.
@@ -35,9 +35,9 @@ evacuated_in_wait() {
 # Starts the waiter on n1, and asks for a shutdown in place of a move.
 PATH=${PATH#*:}
 if [ "$1" = run ]; then shift && exec roam run --on n1 "$@"; fi
-touch shutdown && exec sleep 20 >/dev/null 2>&1
+touch shutdown && exec timeout 20 sh -c 'until [ -e drained ]; do sleep 0.1; done' >/dev/null 2>&1
 END
     chmod -R 755 "$N0_HOME/bin"
-    { within 30 test -e "$N0_HOME/shutdown" && on n1 0 roam drain --shutdown >&2; } &
+    { within 30 test -e "$N0_HOME/shutdown" && on n1 0 roam drain --shutdown >&2 && touch "$N0_HOME/drained"; } &
     judge_wait "a shutdown" sh -c 'PATH=/home/bin:$PATH ./moved-in-wait $0 n0' "$1"
 }

@@ -40,6 +40,7 @@ pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Re
             rseq: thread.rseq()?,
             wait: None,
             is_repeating: false,
+            standing_call: None,
             awaits_timer_signal: false,
             failed_frame: None,
             usage: Default::default(),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Pid;
 use crate::clock::Stamp;
+use crate::marshal::Receipt;
 use crate::ranges::Ranges;
 use crate::usage::Usage;
 
@@ -198,6 +199,8 @@ pub struct ThreadImage {
     pub wait: Option<Wait>,
     /// Home may have done a part of the call that was wound back, so no host may answer that.
     pub is_repeating: bool,
+    /// Set if its deputy thread is still in the call that was wound back. The thread then only waits for the reply.
+    pub standing_call: Option<Receipt>,
     /// Home has a CPU timer's signal, which the thread must take before its next instruction.
     pub awaits_timer_signal: bool,
     pub failed_frame: Option<FailedFrame>,

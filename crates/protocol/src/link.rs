@@ -183,11 +183,12 @@ pub enum Order {
     Run,
     /// Keeps the body from running another instruction, whatever it is told next. A `Freeze` will follow.
     Pause,
-    /// For the move that has this epoch. Answered by `Frozen`. Calls that have no reply by now never happened.
-    /// With `whole`, the image inherits nothing.
+    /// For the move that has this epoch. Answered by `Frozen`. Calls that have no reply by now never happened, but for
+    /// those of the `standing` threads: see [`crate::sequence::STANDING`]. With `whole`, the image inherits nothing.
     Freeze {
         epoch: Epoch,
         whole: bool,
+        standing: Vec<Pid>,
     },
     /// Thaws a frozen body whose pages are to be sent while it runs. Answered by `Precopying`. It is slowed down if it
     /// writes much more than `slack_bytes` meanwhile.

@@ -1,5 +1,8 @@
 //! The numbers by which home makes each call of a thread once, and none that its runner has withdrawn.
 
+/// The number that both sides give a call which a freeze has left standing at home. No other call has it, so it holds in any body.
+pub const STANDING: u64 = 0;
+
 /// Home's side.
 ///
 /// When a signal or a freeze reaches the runner, it withdraws the thread's unanswered call, to be made anew later. Both

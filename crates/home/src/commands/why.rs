@@ -56,13 +56,7 @@ pub fn place(job: &Job, record: &Record) -> String {
         Some(reason) => Some(format!("it has had to come home {} times, last because {reason}", facts.recalls)),
         None => None,
     };
-    let no_image = facts.no_image.as_ref().map(|wait| format!("it gets no new image for --recover while {wait}"));
-    wait(job, record)
-        .into_iter()
-        .chain(recalls)
-        .chain(no_image)
-        .chain(prospect)
-        .for_each(|clause| words += &format!("; {clause}"));
+    wait(job, record).into_iter().chain(recalls).chain(prospect).for_each(|clause| words += &format!("; {clause}"));
     words + "."
 }
 

@@ -170,6 +170,7 @@ impl Process {
             return Ok(());
         }
         self.recall_if_copies_are_stale();
+        self.recall_if_waits_are_over();
         self.handle_lost_child();
         self.review_reaping();
         for timer in Rank::Always.timers() {

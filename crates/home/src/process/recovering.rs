@@ -515,7 +515,7 @@ impl Process {
             reason += "; it was rewound to its image, since which it had had no effect";
         }
         self.job.reports.count(|totals| totals.recovered += 1);
-        if host == *self.job.home() {
+        if host == *self.job.home() && self.visible_waiters().is_empty() {
             let reason = "it was recovered, and no other node would have it".to_owned();
             self.recall.get_or_insert(Recall { reason, native_call: None });
         } else if let Some(recall) = self.recovery.waiting_return.take_if(|_| self.placing.may_come_home(0)) {

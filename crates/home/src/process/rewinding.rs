@@ -45,6 +45,8 @@ impl Process {
         (count > 1 && count == image.threads.len() && !self.job.shares_descriptors.get()).then_some(())?;
         let origin_of = |captured: &ThreadImage| {
             let thread = self.threads.get(&captured.tid).filter(|it| it.group == self.pid && it.kept_file.is_none())?;
+            // Its deputy has gone on in that call, and could not be put back.
+            captured.standing_call.is_none().then_some(())?;
             let saved = thread.slot.as_ref()?.saved_call.as_ref().map(|saved| saved.interrupted);
             let call = saved.or(thread.interrupted.filter(|_| captured.wait.is_none()));
             call.is_none_or(|call| call.done == 0).then_some(())?;

@@ -62,6 +62,8 @@ pub struct PastMoves {
     /// The hosts to which a move with an inheritance has failed, since the last that succeeded.
     pub failed_to_inherit: BTreeSet<NodeId>,
     pub urgency: Urgency,
+    /// Since the last that succeeded: see `Process::runner_for_waits`.
+    pub has_tried_homes_runner: bool,
     /// Of its CPU timers, as it last came home.
     pub timer_delays: Delays,
 }

@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use roam_abi::cpu::{Registers, signal_bit};
+use roam_abi::queues;
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
@@ -16,14 +17,14 @@ use roam_stub::code;
 
 use super::at_exit::Owed;
 use super::kills::Kill;
-use crate::calls::slot::Slot;
+use crate::calls::slot::{PostedCall, Slot};
 use crate::trace::call_name::{CallName, WrongCall};
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::kept_file::KeptFile;
 use crate::trace::leaving::Leaving;
-use crate::trace::servers;
 use crate::trace::stand_in::StandIn;
 use crate::trace::transfer::Transfer;
+use crate::trace::{obstacles, servers};
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
 /// they must not wait until the child has a core.
@@ -138,6 +139,12 @@ impl Threads {
         self.keys().copied().collect()
     }
 
+    /// After a halt for a move: those that it has left in their calls.
+    pub fn standing(&self) -> Vec<Pid> {
+        let stands = |thread: &Thread| thread.slot.as_ref().is_some_and(|slot| slot.posted.is_some());
+        self.iter().filter(|(_, thread)| !thread.is_parked() && stands(thread)).map(|(tid, _)| *tid).collect()
+    }
+
     pub fn next_status(&self) -> Option<(Pid, Status)> {
         self.iter().find_map(|(tid, thread)| Some((*tid, thread.tracee.take_status()?)))
     }
@@ -233,6 +240,18 @@ impl Thread {
     /// Whether it may be asleep in a call of the program's.
     pub fn may_wait(&self) -> bool {
         !self.is_held() && !self.is_parked() && self.slot.as_ref().is_none_or(|slot| slot.posted.is_some())
+    }
+
+    /// What it waits for, if others would miss it there.
+    pub fn visible_wait(&self) -> Option<&'static str> {
+        self.may_wait().then_some(())?;
+        // Another process may have made its set exclusive since it left.
+        let is_exclusive = |call: &PostedCall| {
+            queues::is_epoll_wait(call.packet.nr())
+                && obstacles::is_exclusive_set(self.tracee.tid(), call.args[0] as i32).unwrap_or(false)
+        };
+        let posted = self.slot.as_ref().and_then(|slot| slot.posted.as_ref());
+        servers::visible_wait(&self.tracee).or(posted.is_some_and(is_exclusive).then_some("for an exclusive event"))
     }
 
     /// Whether it is to go back into a call that it was taken out of.

@@ -144,8 +144,6 @@ pub struct Facts {
     pub shows_waits: bool,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
-    /// The wait for which its latest image was refused.
-    pub no_image: Option<String>,
     /// Why it must stay at home until its next exec.
     pub pinned: Option<String>,
     /// How often it has had to come home since its last exec, and the latest reason.

@@ -111,13 +111,17 @@ fn leads_into(pid: Pid, task: &Task, number: i32) -> anyhow::Result<Option<Pid>>
     if let Some(kind @ ("[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
         bail!("it has a descriptor for {}", kind.trim_matches(['[', ']']));
     } else if kind == Some("[eventpoll]") {
-        let info = procfs::read(task.tid(), &format!("fdinfo/{number}"))?;
-        let events =
-            |line: &str| u32::from_str_radix(line.split_once("events:")?.1.split_whitespace().next()?, 16).ok();
-        let is_exclusive = info.lines().filter_map(events).any(|events| events & libc::EPOLLEXCLUSIVE as u32 != 0);
+        let is_exclusive = is_exclusive_set(task.tid(), number)?;
         ensure!(!is_exclusive, "it is an exclusive waiter, whose events would wake another during a move");
     }
     Ok((target.as_os_str() == RING).then_some(pid))
+}
+
+/// Whether the descriptor is an epoll set with an `EPOLLEXCLUSIVE` member.
+pub fn is_exclusive_set(tid: i32, number: i32) -> std::io::Result<bool> {
+    let info = procfs::read(tid, &format!("fdinfo/{number}"))?;
+    let events = |line: &str| u32::from_str_radix(line.split_once("events:")?.1.split_whitespace().next()?, 16).ok();
+    Ok(info.lines().filter_map(events).any(|events| events & libc::EPOLLEXCLUSIVE as u32 != 0))
 }
 
 pub fn mapping(region: &Region) -> anyhow::Result<()> {

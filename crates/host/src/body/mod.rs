@@ -267,8 +267,8 @@ impl Body {
             Order::Build(plan) => self.revise(plan).await,
             Order::Run => self.run().await,
             Order::Pause => self.pause().await,
-            Order::Freeze { epoch, whole } => {
-                self.session.clone().runner.watchdog.hurry(self.freeze(epoch, whole)).await
+            Order::Freeze { epoch, whole, standing } => {
+                self.session.clone().runner.watchdog.hurry(self.freeze(epoch, whole, &standing)).await
             }
             Order::Precopy { epoch, slack_bytes, stale } => self.start_round(epoch, slack_bytes, stale).await,
             Order::Stay => {

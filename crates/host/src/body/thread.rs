@@ -9,7 +9,7 @@ use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::{FailedFrame, Wait};
-use roam_protocol::sequence::SequenceCounter;
+use roam_protocol::sequence::{STANDING, SequenceCounter};
 use roam_protocol::usage::Usage;
 
 use super::calls::Outstanding;
@@ -162,6 +162,14 @@ impl Thread {
             call.sequence = numbers.0;
         }
         numbers
+    }
+
+    pub fn leave_call_standing(&mut self) -> anyhow::Result<&mut Outstanding> {
+        let Some(Unfinished::AtHome(call)) = &mut self.unfinished else {
+            anyhow::bail!("home is in a call that was not made")
+        };
+        call.sequence = STANDING;
+        Ok(call)
     }
 
     pub fn is_in_timed_wait(&self, key: u32) -> bool {

@@ -22,14 +22,14 @@ impl Outputs {
 }
 
 /// Where in the caller's memory each output belongs.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipt {
     /// In the order of their offsets.
     pub(super) targets: Vec<Target>,
 }
 
 /// A buffer of the caller's that the kernel may write, and its stand-in in scratch memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Target {
     pub span: Span,
     pub address: u64,

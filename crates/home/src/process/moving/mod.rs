@@ -24,6 +24,7 @@ use roam_protocol::{Epoch, NodeId};
 use roam_stub::layout::MAX_THREADS;
 use tokio::time::Instant;
 
+pub use self::queues::Waits;
 use self::retries::Delay;
 use self::transit::{Cause, Mode};
 pub use self::transit::{Recall, Transit};
@@ -85,6 +86,9 @@ impl Process {
         if let Ok(to) = &order.to {
             self.consider_new_replay(self.node_of(to.as_ref()), order.reason == MoveOrder::FOR_SHUTDOWN);
         }
+        if let Some(runner) = self.runner_for_waits(&order).await {
+            order.to = Ok(Some(runner));
+        }
         let MoveOrder { to, reason, asker } = order;
         let cause = Cause::Order { to: to.as_ref().ok().map(|to| self.node_of(to.as_ref())), reason, asker };
         match self.past_moves.urgency.check_new_move().and(to) {
@@ -137,16 +141,17 @@ impl Process {
     }
 
     async fn begin_move(&mut self, to: Option<ReservedHost>, cause: Cause, mode: Mode) -> anyhow::Result<()> {
-        let (node, started) = (self.node_of(to.as_ref()), Instant::now());
+        let (node, started) = (to.as_ref().map(|to| &to.host.peer.node), Instant::now());
         let halted = async {
-            self.check_move(&node)?;
+            self.check_move(node)?;
             point("reserved", self.pid).await;
-            ensure!(self.are_pipes_quiet().await, "{} to open a named pipe that is busy", queues::WAITING);
-            self.check_waits_for(&cause)?;
+            let waits = self.check_waits_for(&cause, node.is_some())?;
+            let may_halt = waits != Waits::StandIn || self.are_pipes_quiet().await;
+            ensure!(may_halt, "{} to open a named pipe that is busy", queues::WAITING);
             let frozen_since = Instant::now();
-            self.halt_for_move().await.map_err(|error| anyhow!(Delay(format!("{error:#}"))))?;
+            self.halt_for_move(waits).await.map_err(|error| anyhow!(Delay(format!("{error:#}"))))?;
             // It may have exec'd, or pinned itself, on the way to the halt.
-            self.check_move(&node).map(|from| (from, frozen_since))
+            self.check_move(node).map(|from| (from, frozen_since))
         };
         let (from, frozen_since) = match halted.await {
             Ok(halted) => halted,
@@ -244,9 +249,7 @@ impl Process {
                 let mut facts = self.record.facts.borrow_mut();
                 (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
             }
-            (Cause::Image, outcome) => {
-                self.record.facts.borrow_mut().no_image = outcome.err().filter(|it| it.starts_with(queues::WAITING))
-            }
+            (Cause::Image, _) => {}
             (Cause::Recall(Recall { reason, .. }), Err(refusal)) if is_hopeless => {
                 self.recall = None;
                 self.lose(format!("it had to come home, since {reason}, and could not: {refusal}"));
@@ -268,8 +271,8 @@ impl Process {
 
     fn note_moved(&mut self, row: &MoveRow, reason: &str) {
         self.past_moves.urgency.moved();
+        self.past_moves.has_tried_homes_runner = false;
         let mut facts = self.record.facts.borrow_mut();
-        facts.no_image = None;
         (facts.moves, facts.why) = (facts.moves + 1, Some(reason.to_owned()));
         drop(facts);
         self.job.reports.count(|totals| totals.moves += 1);
@@ -298,15 +301,16 @@ impl Process {
         }
     }
 
-    /// Returns where it would move from.
-    pub fn check_move(&self, to: &NodeId) -> anyhow::Result<NodeId> {
-        let from = self.job.node_of(&self.record);
+    /// Returns where it would move from. Without a `host`, it is to be a process at home again.
+    pub fn check_move(&self, host: Option<&NodeId>) -> anyhow::Result<NodeId> {
+        let (from, to) = (self.job.node_of(&self.record), host.unwrap_or(self.job.home()));
+        let is_return = host.is_none() && self.record.is_away();
         ensure!(!self.record.is_recovering(), "it is being recovered");
         ensure!(!self.record.is_cut_off(), Delay(format!("{from} does not answer")));
-        // A replay may have left it under home's own runner.
-        ensure!(from != *to || self.record.is_away() && to == self.job.home(), "it is on {to} already");
+        // It may be under home's own runner.
+        ensure!(from != *to || is_return, "it is on {to} already");
         match self.reason_to_stay() {
-            Some(reason_to_stay) if to != self.job.home() || !self.record.is_away() => Err(anyhow!(reason_to_stay)),
+            Some(reason_to_stay) if !is_return => Err(anyhow!(reason_to_stay)),
             _ => Ok(from),
         }
     }

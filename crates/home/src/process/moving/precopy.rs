@@ -12,6 +12,7 @@ use roam_protocol::link::{News, Order};
 use roam_protocol::migrate::Event;
 use tokio::time::Instant;
 
+use super::queues::Waits;
 use super::steps::NextEvent;
 use super::transit::Mode;
 use crate::process::Process;
@@ -75,11 +76,11 @@ impl Process {
         if self.transit().halt_by.take_if(|by| !is_lent || *by <= Instant::now()).is_none() {
             return Ok(None);
         }
-        self.check_waits()?;
+        let waits = self.check_waits()?;
         self.transit().note_freeze();
-        self.halt_for_move().await?;
+        self.halt_for_move(waits).await?;
         self.check_round()?;
-        self.check_move(self.record.next().as_ref().map_or(self.job.home(), |next| next.node()))?;
+        self.check_move(self.record.next().as_ref().map(|next| next.node()))?;
         Ok(Some(Event::Halted))
     }
 
@@ -97,8 +98,9 @@ impl Process {
         Ok(())
     }
 
-    fn check_waits(&self) -> anyhow::Result<()> {
-        self.transit.iter().try_for_each(|transit| self.check_waits_for(&transit.cause))
+    fn check_waits(&self) -> anyhow::Result<Waits> {
+        let to_host = self.record.next().is_some();
+        self.transit.as_ref().map_or(Ok(Waits::Refuse), |transit| self.check_waits_for(&transit.cause, to_host))
     }
 
     /// Takes the write protection off its pages, which fails the move.

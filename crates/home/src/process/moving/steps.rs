@@ -11,6 +11,7 @@ use roam_protocol::deferred::Deferral;
 use roam_protocol::image::Image;
 use roam_protocol::link::{News, Order, Plan, Report, Step, Transfer};
 use roam_protocol::migrate::{Event, Place};
+use roam_protocol::sequence::STANDING;
 use roam_protocol::{Epoch, ranges};
 use tokio::time::Instant;
 
@@ -144,7 +145,7 @@ impl Process {
         if !self.transit().rounds.have_begun() {
             point("halted", self.pid).await;
             // A call that has just been answered may have left it something that only home can serve.
-            if self.recall.is_some() {
+            if self.recall.is_some() && self.threads.standing().is_empty() {
                 self.record.copies.borrow_mut().divert_home();
             }
         }
@@ -154,7 +155,8 @@ impl Process {
     async fn settle_each_call(&mut self) -> anyhow::Result<()> {
         for tid in self.threads.tids() {
             let thread = self.thread(tid)?;
-            let Some(slot) = &mut thread.slot else { continue };
+            let is_parked = thread.is_parked();
+            let Some(slot) = thread.slot.as_mut().filter(|_| is_parked) else { continue };
             let progress = slot.progress(&thread.tracee.registers()?);
             if let Some(interrupted) = thread.interrupted.take() {
                 slot.saved_call = Some(SavedCall::take(interrupted, &thread.tracee)?);
@@ -173,10 +175,14 @@ impl Process {
         let may_inherit_at_home = self.program.family.may_inherit_at_home(&self.job, self.record.resident_bytes())
             && matches!(self.transit().cause, Cause::Order { .. });
         if let Some(body) = self.record.live() {
-            self.threads.slots().for_each(|slot| slot.sequence_check.withdraw());
+            // Only the calls that stand are left.
+            self.threads.slots().for_each(|slot| match &mut slot.posted {
+                Some(call) => call.sequence = STANDING,
+                None => slot.sequence_check.withdraw(),
+            });
             let whole = if self.record.next().is_some() { self.travels_whole() } else { !may_inherit_at_home };
             self.transit().is_whole = whole;
-            body.order(Order::Freeze { epoch: self.transit().epoch, whole });
+            body.order(Order::Freeze { epoch: self.transit().epoch, whole, standing: self.threads.standing() });
             return Ok(None);
         }
         self.transit().is_attached = true;

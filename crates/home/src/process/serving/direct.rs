@@ -27,6 +27,7 @@ impl Process {
         let inbox = self.record.inbox.borrow();
         let is_quiet = !self.record.is_held_here()
             && !self.record.is_recovering()
+            && !self.waits_under_homes_runner()
             && !self.record.is_behind()
             && !self.ctrl_c.is_delayed()
             && self.program.spent_handlers.is_empty()

@@ -1,6 +1,6 @@
 //! Parking all of a process's threads, and letting them go again unless something still keeps them.
 
-use crate::process::moving::deputy;
+use crate::process::moving::{Waits, deputy};
 use crate::record::Mail;
 use crate::trace::call_name::CallName;
 use crate::trace::interrupted::{Entry, Interrupted};
@@ -32,32 +32,36 @@ const HELD_POLL: Duration = Duration::from_millis(200);
 impl Process {
     /// Parks every thread. They stay so until `release_all`.
     pub async fn halt(&mut self) -> anyhow::Result<()> {
-        self.stand_in().await?;
-        self.begin_halt();
-        self.await_halt(false, HALT_SPELLS).await
+        self.stand_in(true).await?;
+        self.begin_halt(&[]);
+        self.await_halt(None, HALT_SPELLS).await
     }
 
     /// The same for a death, which needs only one thread parked and so should not wait long for the others.
     pub async fn halt_briefly(&mut self) -> anyhow::Result<()> {
-        self.begin_halt();
-        self.await_halt(false, BRIEF_SPELLS).await
+        self.begin_halt(&[]);
+        self.await_halt(None, BRIEF_SPELLS).await
     }
 
-    fn begin_halt(&mut self) {
+    fn begin_halt(&mut self, standing: &[Pid]) {
         self.halting = true;
         self.take_niceness_back();
         self.close_duplicates(Affected::All);
-        self.threads.interrupt(|thread| !thread.is_parked());
+        self.threads.interrupt(|thread| !thread.is_parked() && !standing.contains(&Pid(thread.tracee.tid())));
     }
 
-    async fn await_halt(&mut self, is_for_move: bool, most_spells: u32) -> anyhow::Result<()> {
+    /// A halt for a move names the threads that are to stay in their calls. One that stops by itself is parked like the others.
+    async fn await_halt(&mut self, mut standing: Option<&mut Vec<Pid>>, most_spells: u32) -> anyhow::Result<()> {
+        let is_for_move = standing.is_some();
         let (mut deadline, mut spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, 0);
         loop {
+            let stands = |tid| standing.as_ref().is_some_and(|standing| standing.contains(tid));
             if let Some((tid, status)) = self.threads.next_status() {
+                standing.iter_mut().for_each(|standing| standing.retain(|other| *other != tid));
                 if let Err(error) = self.on_status(tid, status).await {
                     self.fail(&error);
                 }
-            } else if self.threads.values().all(|thread| thread.is_parked()) {
+            } else if self.threads.iter().all(|(tid, thread)| thread.is_parked() || stands(tid)) {
                 ensure!(!self.threads.is_empty(), "it has ended");
                 return Ok(());
             } else if is_for_move && self.role.is_native() && self.threads.has_vfork_child(self.pid) {
@@ -72,12 +76,13 @@ impl Process {
 
     /// Halts, with no thread left between a signal's arrival and its handler. A body would run on without the signal,
     /// and `raise` would return too soon.
-    pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
+    pub async fn halt_for_move(&mut self, waits: Waits) -> anyhow::Result<()> {
         self.await_queues().await?;
-        self.stand_in().await?;
-        self.begin_halt();
-        self.await_halt(true, HALT_SPELLS).await?;
-        for tid in self.threads.tids() {
+        let mut standing = if waits == Waits::Stand { self.visible_waiters() } else { Vec::new() };
+        self.stand_in(waits == Waits::StandIn).await?;
+        self.begin_halt(&standing);
+        self.await_halt(Some(&mut standing), HALT_SPELLS).await?;
+        for tid in self.threads.tids().into_iter().filter(|tid| !standing.contains(tid)) {
             self.review_stand_in(tid).await?;
         }
         self.publish_states();
@@ -87,7 +92,7 @@ impl Process {
             // No other thread can take the signal, so this one stops for it before its next instruction.
             thread.state = State::Running;
             thread.tracee.resume(0)?;
-            self.await_halt(true, HALT_SPELLS).await?;
+            self.await_halt(Some(&mut standing), HALT_SPELLS).await?;
             // A signal that has to be taken at home stays pending.
             *turns.entry(tid).or_default() += if self.recall.is_some() { MOST_AT_ONCE } else { 1 };
         }
@@ -100,7 +105,7 @@ impl Process {
     /// A thread that has turns left and is due a signal that it does not ignore.
     fn next_signalled(&self, turns: &BTreeMap<Pid, usize>) -> Option<Pid> {
         let has_turn = |tid: &Pid| turns.get(tid).is_none_or(|taken| *taken < MOST_AT_ONCE);
-        self.threads.iter().filter(|(tid, _)| has_turn(tid)).find_map(|(tid, thread)| {
+        self.threads.iter().filter(|(tid, thread)| thread.is_parked() && has_turn(tid)).find_map(|(tid, thread)| {
             let (due, status) =
                 thread.due_signals().filter(|_| thread.slot.as_ref().is_none_or(|slot| slot.unheard.is_none()))?;
             (due & !ignored_signals(&status) != 0).then_some(*tid)

@@ -41,15 +41,15 @@ impl Process {
         }
     }
 
-    /// Before all threads are parked.
-    pub(super) async fn stand_in(&mut self) -> anyhow::Result<()> {
+    /// Before threads are parked. Unless `may_begin`, it only keeps the stand-ins that there are.
+    pub(super) async fn stand_in(&mut self, may_begin: bool) -> anyhow::Result<()> {
         for tid in self.threads.tids() {
             if let Some(stand_in) = &mut self.thread(tid)?.stand_in
                 && stand_in.stay().await
             {
                 continue;
             }
-            let (wait, thread) = (self.pipe_wait(&self.threads[&tid]), self.thread(tid)?);
+            let (wait, thread) = (may_begin.then(|| self.pipe_wait(&self.threads[&tid])).flatten(), self.thread(tid)?);
             thread.stand_in = None;
             if let Some(wait) = wait {
                 let joined = Box::pin(wait.join(&thread.tracee, may_go_on(thread))).await.map(Box::new);

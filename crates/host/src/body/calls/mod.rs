@@ -31,6 +31,7 @@ use roam_image::window::Window;
 use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
+use roam_protocol::image::ThreadImage;
 use roam_protocol::link::{Call, Outcome, Request, Signal};
 use roam_protocol::marshal::{NO_ROOM, Packet, Receipt, stdio};
 use roam_protocol::replay::Digest;
@@ -69,6 +70,14 @@ pub(super) struct Outstanding {
 impl Outstanding {
     fn writes_to(&self, range: &Range<u64>) -> bool {
         matches!(&self.then, Then::Unpack(receipt) if receipt.reaches(range))
+    }
+
+    /// All that another body needs to finish it.
+    pub fn receipt(&self) -> anyhow::Result<Receipt> {
+        match &self.then {
+            Then::Unpack(receipt) | Then::Learn(receipt, _) => Ok(receipt.clone()),
+            _ => bail!("it is in a call that no other host could finish"),
+        }
     }
 
     pub fn takes_signals(&self) -> bool {
@@ -331,9 +340,23 @@ impl Body {
     /// The thread stays where it is until the request is answered or withdrawn.
     pub(super) fn ask(&mut self, tid: Pid, mut request: Request, then: Then) -> anyhow::Result<()> {
         self.follow_semaphores(tid, &mut request, &then);
-        let trip = self.begin_trip(&request);
-        let (effect, table_changes) = (self.begin_effect(tid, &request), self.descriptors.table_changes);
-        let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
+        self.await_reply(tid, &request, then)?;
+        self.submit(tid, request)
+    }
+
+    /// For a thread of a new body, whose deputy thread may still be in its call.
+    pub(super) fn take_over_call(&mut self, captured: &ThreadImage) -> anyhow::Result<()> {
+        let Some(receipt) = captured.standing_call.clone() else { return Ok(()) };
+        let call = Packet::plain(captured.registers.rax, captured.registers.args());
+        self.await_reply(captured.tid, &Request::Packet(call), Then::Unpack(receipt))?;
+        self.thread(captured.tid)?.leave_call_standing()?.left_ns = None;
+        Ok(())
+    }
+
+    fn await_reply(&mut self, tid: Pid, request: &Request, then: Then) -> anyhow::Result<()> {
+        let trip = self.begin_trip(request);
+        let (effect, table_changes) = (self.begin_effect(tid, request), self.descriptors.table_changes);
+        let is_timed = matches!(request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
         let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
         let goes_home = matches!(request, Request::GoHome { .. });
         // Or it would be looked at again, and sent twice.
@@ -351,7 +374,7 @@ impl Body {
             left_ns,
             goes_home,
         }));
-        self.submit(tid, request)
+        Ok(())
     }
 
     fn submit(&mut self, tid: Pid, request: Request) -> anyhow::Result<()> {
@@ -548,10 +571,16 @@ impl Body {
         Ok(())
     }
 
-    /// Parks the thread as if it had not yet made its unanswered call. Home will not carry that call out.
-    pub(super) async fn withdraw(&mut self, tid: Pid) -> anyhow::Result<()> {
-        self.park(tid).await?;
-        self.withdraw_call(tid, false).await
+    /// Parks each thread as if it had not yet made its unanswered call. Home carries out only those of the `standing` threads.
+    pub(super) async fn withdraw_all(&mut self, standing: &[Pid]) -> anyhow::Result<()> {
+        for tid in self.tids() {
+            self.park(tid).await?;
+            match standing.contains(&tid) {
+                true => self.thread(tid)?.leave_call_standing().map(drop)?,
+                false => self.withdraw_call(tid, false).await?,
+            }
+        }
+        Ok(())
     }
 
     async fn withdraw_call(&mut self, tid: Pid, is_for_signal: bool) -> anyhow::Result<()> {

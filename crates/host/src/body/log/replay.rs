@@ -535,11 +535,11 @@ impl Body {
                 self.threads.values_mut().for_each(|thread| thread.sequence_counter = SequenceCounter::default());
                 Ok(())
             }
-            Order::Freeze { .. } => {
+            Order::Freeze { standing, .. } => {
                 self.replayed()?.waiting.clear();
-                for tid in self.tids() {
-                    self.withdraw(tid).await?;
-                }
+                // Home has those, and would no longer know them by their numbers.
+                self.replayed()?.calls.retain(|tid, _| !standing.contains(tid));
+                self.withdraw_all(&standing).await?;
                 self.release_all().await
             }
             Order::Signals { tid, .. } => {

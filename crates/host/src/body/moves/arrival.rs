@@ -216,6 +216,7 @@ impl Body {
             new.is_repeating = captured.is_repeating;
             (new.awaits_timer_signal, new.failed_frame) = (captured.awaits_timer_signal, captured.failed_frame);
             runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
+            self.take_over_call(captured)?;
         }
         self.suspect_waiters(image);
         self.apply_limits()?;

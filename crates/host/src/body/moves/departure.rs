@@ -15,9 +15,10 @@ use roam_os::maps::Region;
 use roam_protocol::image::{Backing, Image, Mapping, ProcessState, ThreadImage};
 use roam_protocol::link::{News, Step, Transfer};
 use roam_protocol::ranges::Ranges;
-use roam_protocol::{Epoch, Peer, ranges};
+use roam_protocol::{Epoch, Peer, Pid, ranges};
 use tokio::task::JoinSet;
 
+use crate::body::calls::Outstanding;
 use crate::body::calls::sleeps::Sleep;
 use crate::body::calls::time::UsageQuery;
 use crate::body::{Body, Phase};
@@ -43,11 +44,9 @@ impl Body {
         self.park_all().await
     }
 
-    pub async fn freeze(&mut self, epoch: Epoch, whole: bool) -> anyhow::Result<()> {
+    pub async fn freeze(&mut self, epoch: Epoch, whole: bool, standing: &[Pid]) -> anyhow::Result<()> {
         self.pause().await?;
-        for tid in self.tids() {
-            self.withdraw(tid).await?;
-        }
+        self.withdraw_all(standing).await?;
         self.uncover_stale().await?;
         self.remove_patches().await?;
         self.return_descriptors();
@@ -189,6 +188,7 @@ impl Body {
                 rseq: own.rseq,
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
                 is_repeating: own.is_repeating,
+                standing_call: own.call().map(Outstanding::receipt).transpose()?,
                 usage: own.usage(),
                 awaits_timer_signal: own.awaits_timer_signal,
                 failed_frame: own.failed_frame,
