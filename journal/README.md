@@ -13,6 +13,7 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [Home's clock on a host](clock.md)
 - [How tracing leaked into threaded programs](ignored-signals.md)
 - [Shared memory](shared-memory.md)
+- [Calls that stand through a move](standing-calls.md)
 - [What a process reads about itself](self-views.md)
 - [When a host's kernel says no](host-limits.md)
 - [Pinning for the use of a feature, not for having it](pins-for-use.md)

@@ -67,5 +67,3 @@ Two things were tried, each by itself, on a busy machine (*lab*, seconds, three 
 | the same | 1 | 0.6 to 0.7 | 1.3 to 1.4 |
 
 The first was kept. The spin was not: it takes a core from the job, and doubles the time where there is none to spare. [cost-of-fixes.md](cost-of-fixes.md) has `make bench BENCH=at-home` beside 6ea925e.
-
-What is still open shows in `tests/cases/stop-in-move`, which is expected to fail.

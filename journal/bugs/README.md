@@ -192,6 +192,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [endless-reserver](endless-reserver.md) | A job that keeps reserving home's memory holds another's large processes |
 | [endless-start](endless-start.md) | Workers that read as they compute were taken to be starting for ever |
 | [enrolled-anew-strands-job](enrolled-anew-strands-job.md) | A running job cannot spread once its home is enrolled anew |
+| [evacuated-at-queue](evacuated-at-queue.md) | A shutdown took a guest out of a wait that others could see |
 | [evacuated-in-fifo-open](evacuated-in-fifo-open.md) | While a guest has to leave its host, the other end can miss its wait at a named pipe or a message queue, and its lingering `close` ends. A named pipe's reader can also be missed while it leaves home for lack of memory |
 | [exec-adds-time](exec-adds-time.md) | User and system time exceeded the CPU clock after an exec away |
 | [exec-after-suspend](exec-after-suspend.md) | Time ran backward across an `exec` after home had been suspended |
@@ -708,6 +709,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [thread-reads-uncounted](thread-reads-uncounted.md) | A thread's own `io` under `/proc` lacks the reads that its host has answered |
 | [threaded-terminal](threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [ticking-small-home](ticking-small-home.md) | A guest under a fast timer is brought to a home that it does not fit |
+| [timeout-doubled-by-move](timeout-doubled-by-move.md) | A socket's timeout can last twice as long after a move |
 | [timeout-set-by-another](timeout-set-by-another.md) | An ignored signal makes a read fail, if another process has given the socket its timeout |
 | [timeout-while-held](timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
 | [timer-among-threads](timer-among-threads.md) | On a host, a periodic CPU timer loses signals among many threads |

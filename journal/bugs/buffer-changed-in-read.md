@@ -8,10 +8,8 @@
 
 **Fix.** The runner now sees each `mprotect` that lacks `PROT_WRITE`. If that, or a `munmap`, `mremap` or fixed `mmap`, takes away the buffer of a call that is at home, the process comes home first. So does one with threads whose `read`, `readv` or `recvfrom` has a buffer that is mapped but not writable. To force the bytes into the protected page would have lost none, but no native run does that.
 
-`brk` [followed later](buffer-lost-to-brk.md). Not covered: a false EFAULT for one that is mapped only during the wait, or that of a `recvmsg` which becomes writable then.
+`brk` [followed later](buffer-lost-to-brk.md). So did a false EFAULT for a buffer that is mapped only during the wait, or that of a `recvmsg` which becomes writable then (`tests/programs/regressions/buffer-mapped-in-read.c`). A process with threads now comes home for any such read with a bad buffer.
 
 **Cost.** 10 to 25 µs for each such `mprotect`.
 
 **Test.** `tests/cases/buffer-changed-in-read`.
-
-What is still open shows in `tests/programs/regressions/buffer-mapped-in-read.c`, which is expected to fail.

@@ -10,5 +10,7 @@ It failed 3 runs of 3. The same program is right without roam, and under roam at
 ## Cause
 By reading: the call table has `vmsplice` made at home, but nothing keeps the process there while the pipe holds its pages. The pipe keeps the old frame, and the body has a copy.
 
-## State
-Open. `tests/cases/lent-page-left-behind` shows it, and is expected to fail.
+## Fix
+`vmsplice` now pins the process until its next exec. Nothing tells when the last pipe or socket has let go of a page. So such a process no longer spreads, and each such call stops for the keeper.
+
+`tests/cases/lent-page-left-behind` shows it.

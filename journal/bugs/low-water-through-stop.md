@@ -8,8 +8,6 @@
 
 **Fix.** A stop also ends a read that has some bytes and waits for more, with those bytes (`Interrupted::ends_at_stop`). That covers a low-water mark, `MSG_WAITALL` and a terminal's `VMIN`. It costs one more look at the socket when such a call is interrupted.
 
-**What is left.** A partly done write to a pipe or a socket goes on after a stop, as it always has.
+A partly done write to a pipe, a socket or a terminal followed later (`tests/programs/regressions/write-through-stop.c`). It had always gone on after a stop, and now returns its count.
 
 **Test.** `tests/cases/low-water-through-stop`.
-
-What is still open shows in `tests/programs/regressions/write-through-stop.c`, which is expected to fail.

@@ -8,4 +8,4 @@ Known since [interrupted calls](../cause-vain-wakes.md) were first taken up agai
 
 **Test.** `tests/programs/regressions/stop-without-eintr.c`.
 
-**What is left.** By reading, a stop that begins while the note is on its way between a process and its deputy still goes unnoticed.
+**A stop during a move** was missed for two reasons: the note was saved in the deputy's slot, and the stop could come and go while the thread ran injected calls. The tracee now remembers a stop until its thread is let go, and a saved call that has met one ends as soon as it is made again. `tests/cases/stop-in-move` shows it.

@@ -79,6 +79,7 @@ struct Shared {
     /// It has reported a stop, and has not been resumed since.
     stopped: Locked<bool>,
     job_stopped: Locked<bool>,
+    has_met_stop: Locked<bool>,
     dumping_core: Locked<bool>,
     latest: Locked<Option<Status>>,
     /// It has been interrupted since it was last resumed from any stop but `Syscall`. An interrupt that has crossed the entry to a call
@@ -127,7 +128,7 @@ impl Tracee {
         self.0.asked_trap.update(|asked| asked.filter(|_| status == Status::Trap));
         match status {
             Status::Trap => self.0.job_stopped.set(false),
-            Status::GroupStop => self.0.job_stopped.set(true),
+            Status::GroupStop => [&self.0.job_stopped, &self.0.has_met_stop].iter().for_each(|it| it.set(true)),
             Status::Ended { .. } => self.0.reaped.set(true),
             Status::Exec => {
                 self.0.memory.close();
@@ -264,6 +265,11 @@ impl Tracee {
     /// Whether job control had its process stopped, as of its last trap.
     pub fn is_job_stopped(&self) -> bool {
         self.0.job_stopped.get()
+    }
+
+    /// Whether it has been so since this was last asked. A stop can come and go while the thread runs injected calls.
+    pub fn take_job_stop(&self) -> bool {
+        self.0.has_met_stop.take()
     }
 
     /// Whether it has stopped or died, and that is yet to be dealt with.

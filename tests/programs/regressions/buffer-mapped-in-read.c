@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): A guest's read gets EFAULT if its buffer is mapped only during the wait, and so does a `recvmsg` whose buffer becomes writable then.
 // A read of a pipe needs its buffer only once there are bytes.
 // $ roam run --on n1
 #include "../check.h"

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): A partly done write to a pipe or a socket goes on after a stop, where natively it returns its count.
 // A stop ends a write that has filled its pipe, with the count so far.
 // $ roam run
 // $ roam run --on n1

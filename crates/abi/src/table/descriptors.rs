@@ -51,7 +51,7 @@ calls! {
     40 sendfile => deputy(&[Fd, Fd, OFFSET, Int]),
     275 splice => deputy(&[Fd, OFFSET, Fd, OFFSET, Int, Int]),
     276 tee => deputy(&[Fd, Fd, Int, Int]),
-    278 vmsplice => home("lends the process's own pages to a pipe"),
+    278 vmsplice => pin("lends the process's own pages to a pipe"),
     326 copy_file_range => deputy(&[Fd, OFFSET, Fd, OFFSET, Int, Int]),
 
     3 close => deputy(&[Fd]),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_abi::queues;
-use roam_image::interrupted::{EINTR, is_restart};
+use roam_image::interrupted::is_restart;
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee, gone};
@@ -310,8 +310,10 @@ impl Thread {
 
     /// For a parked thread that job control has stopped. The program may notice that, as it natively would.
     pub fn show_stop(&mut self) -> io::Result<()> {
-        let Some(call) = self.interrupted.filter(|call| call.ends_at_stop) else { return Ok(()) };
-        self.end_call(if call.done > 0 { call.done as i64 } else { EINTR })
+        if let Some(saved) = self.slot.as_mut().and_then(|slot| slot.saved_call.as_mut()) {
+            saved.interrupted.has_met_stop = true;
+        }
+        self.interrupted.and_then(|call| call.result_at_stop()).map_or(Ok(()), |result| self.end_call(result))
     }
 
     /// For a deputy thread that may have been given a call.

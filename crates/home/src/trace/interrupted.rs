@@ -42,6 +42,8 @@ pub struct Interrupted {
     pub whole: Option<WholeCall>,
     /// Linux does not make it again by itself, so a stop by job control ends it, with what it has done or with EINTR.
     pub ends_at_stop: bool,
+    /// Such a stop has come while it was saved, and so it ends as soon as it is made again.
+    pub has_met_stop: bool,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -229,6 +231,7 @@ impl Interrupted {
             plain: None,
             whole: None,
             ends_at_stop: false,
+            has_met_stop: false,
         }
     }
 
@@ -276,7 +279,8 @@ impl Interrupted {
                 expiry_ns: expiry_ns(done),
                 descriptor,
                 plain,
-                ends_at_stop: transfer.awaits_more_input(),
+                ends_at_stop: transfer.awaits_other_end(),
+                has_met_stop: false,
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
@@ -298,6 +302,7 @@ impl Interrupted {
                 plain,
                 whole,
                 ends_at_stop: result == EINTR,
+                has_met_stop: false,
             }
         })
     }
@@ -307,8 +312,15 @@ impl Interrupted {
         leaving.result() != EINTR || self.expiry_ns.is_some() || waits::is_watched(leaving.orig_rax, &leaving.args())
     }
 
-    /// Ends the call that a parked thread is wound back to, if the timeout of its socket or terminal has ended. Returns the result.
+    pub fn result_at_stop(&self) -> Option<i64> {
+        self.ends_at_stop.then_some(if self.done > 0 { self.done as i64 } else { EINTR })
+    }
+
+    /// The result of the call that a parked thread is wound back to, if a stop or the timeout of its socket or terminal has ended it.
     pub fn expire(&self, thread: &Tracee, registers: &Registers) -> Option<i64> {
+        if let Some(result) = self.result_at_stop().filter(|_| self.has_met_stop) {
+            return Some(result);
+        }
         let (nr, args) = (registers.rax, registers.args());
         (self.expiry_ns? <= monotonic_ns()).then_some(())?;
         let error = if nr == libc::SYS_connect as u64 { libc::EINPROGRESS } else { libc::EAGAIN };
@@ -344,6 +356,7 @@ impl Interrupted {
             let whole = Transfer::new(thread, nr, args);
             let rest = whole.rest(done).map(|rest| rest.continuing(done));
             let rest = rest.map(|rest| whole.with_later_buffers(rest, done, &mut resumed.borrowed).unwrap_or(rest));
+            let rest = rest.and_then(|rest| whole.with_file_flags(rest, &registers, &mut resumed.borrowed));
             (registers.orig_rax, args) =
                 rest.map_or((libc::SYS_sched_yield as u64, args), |it| (it.nr as u64, it.args));
             let is_in_message = whole.nr == libc::SYS_sendmmsg && rest.is_some_and(|rest| rest.nr != whole.nr);

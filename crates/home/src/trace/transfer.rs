@@ -13,7 +13,7 @@ use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
 use libc::{SYS_pwrite64, SYS_pwritev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
-use roam_abi::cpu::{PAGE, bytes_of, words_of};
+use roam_abi::cpu::{PAGE, Registers, bytes_of, words_of};
 use roam_os::procfs::{self, Fields};
 use roam_os::sockets::low_water_mark;
 use roam_os::tracee::Tracee;
@@ -34,7 +34,9 @@ const MEMORY_DEVICES: u32 = 1;
 const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
 /// Flags of a write that mean nothing to a pipe, a socket or a terminal.
-const FILE_FLAGS: i32 = libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC | libc::RWF_APPEND | libc::RWF_NOAPPEND;
+const FILE_FLAGS: i32 = PIECEWISE_FLAGS | libc::RWF_APPEND | libc::RWF_NOAPPEND;
+/// Those of them that mean the same to a file for each piece as for the whole.
+const PIECEWISE_FLAGS: i32 = libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC;
 const VECTOR_LEN: u64 = size_of::<libc::iovec>() as u64;
 const MESSAGE_LEN: u64 = size_of::<mmsghdr>() as u64;
 
@@ -133,6 +135,19 @@ impl<'a> Transfer<'a> {
             .then_some(())?;
         let [vectors, count] = self.skip_vectors([vectors, count], done, borrowed)?;
         Some(Self { nr: SYS_writev, args: [descriptor, vectors, count, 0, 0, 0], ..self })
+    }
+
+    /// Gives the `rest` of a write to a file the flags of the whole.
+    pub fn with_file_flags(self, rest: Self, registers: &Registers, borrowed: &mut Borrowed) -> Option<Self> {
+        let ([descriptor, start, len, ..], flags) = (rest.args, self.args[5]);
+        if self.nr != SYS_pwritev2 || flags as i32 == 0 || self.may_block() {
+            return Some(rest);
+        }
+        let (vectors, count) = match rest.nr {
+            SYS_writev => (start, len),
+            _ => (borrowed.constant(self.thread, registers, [start, len, 0])?, 1),
+        };
+        Some(Self { args: [descriptor, vectors, count, rest.offset().unwrap_or(u64::MAX), 0, flags], ..self })
     }
 
     /// Makes its vectors, of which this is the address and the count, begin at byte `done`. Fails if the one to be changed
@@ -302,9 +317,14 @@ impl<'a> Transfer<'a> {
         self.raw_read().is_some()
     }
 
-    /// For a call that [is short](Self::is_short): whether it is waiting for further bytes from a socket or a terminal.
-    pub fn awaits_more_input(self) -> bool {
-        self.nr == SYS_recvfrom || self.least_bytes().is_some()
+    /// For a call that [is short](Self::is_short): whether it is waiting for a pipe, a socket or a terminal to give or take more.
+    pub fn awaits_other_end(self) -> bool {
+        match self.nr {
+            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg | SYS_sendfile => {
+                self.may_block()
+            }
+            _ => self.nr == SYS_recvfrom || self.least_bytes().is_some(),
+        }
     }
 
     /// For a read of a raw terminal or of a stream socket: with how many bytes it returns.
@@ -346,7 +366,9 @@ impl<'a> Transfer<'a> {
                 Some(vec![(start, len)])
             }
             SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev => self.vectors(start, len),
-            SYS_pwritev2 if flags as i32 == 0 || flags as i32 & !FILE_FLAGS == 0 && self.may_block() => {
+            SYS_pwritev2
+                if flags as i32 & !PIECEWISE_FLAGS == 0 || flags as i32 & !FILE_FLAGS == 0 && self.may_block() =>
+            {
                 self.vectors(start, len)
             }
             SYS_sendmsg => {

@@ -276,6 +276,8 @@ impl Process {
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         self.thread(tid)?.forsake_call()?;
+        // No earlier stop may end a call that it has yet to make.
+        self.thread(tid)?.tracee.take_job_stop();
         let has_cause =
             self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();

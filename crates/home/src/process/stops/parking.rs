@@ -138,6 +138,9 @@ impl Process {
         if thread.lent_to.is_some() || thread.is_attaching || self.halting || is_kept || self.dies_at_trap(tid) {
             return Ok(());
         }
+        if self.thread(tid)?.tracee.take_job_stop() {
+            self.thread(tid)?.show_stop()?;
+        }
         if self.record.is_behind() {
             Box::pin(self.make_deferred(tid)).await;
         }

@@ -215,7 +215,7 @@ impl Body {
         self.threads.values().filter_map(|thread| thread.call()).any(|call| call.writes_to(&range))
     }
 
-    /// Whether a read has been packed as one that must fail, although its buffer is mapped and Linux looks only when the bytes come.
+    /// Whether a read has been packed as one that must fail, although Linux looks at its buffer only when the bytes come.
     pub fn may_gain_buffer(&self, thread: &Tracee, nr: u64, args: &[u64; 6], receipt: &Receipt) -> bool {
         let is_left_out = |&(address, len): &(u64, u64)| {
             len > 0
@@ -223,11 +223,16 @@ impl Body {
                 && self
                     .regions
                     .at(address)
-                    .is_some_and(|region| !region.shared && region.protection & libc::PROT_WRITE == 0)
+                    .is_none_or(|region| !region.shared && region.protection & libc::PROT_WRITE == 0)
         };
-        self.threads.len() > 1
-            && matches!(nr as i64, libc::SYS_read | libc::SYS_readv | libc::SYS_recvfrom)
-            && outputs(thread, nr, args).iter().any(is_left_out)
+        let buffers = || match nr as i64 {
+            libc::SYS_read | libc::SYS_readv | libc::SYS_recvfrom => outputs(thread, nr, args),
+            libc::SYS_recvmsg if let Ok([_, _, vectors, count]) = thread.read_words(args[1]) => {
+                outputs(thread, libc::SYS_readv as u64, &[args[0], vectors, count, 0, 0, 0])
+            }
+            _ => Vec::new(),
+        };
+        self.threads.len() > 1 && buffers().iter().any(is_left_out)
     }
 
     pub fn note_new_copy(&mut self, range: Range<u64>) {
