@@ -24,12 +24,13 @@ So an exact form of it would save the test programs and hardly any real one. It 
 
 ## What is left
 - **A file that appears** (`rewound-file-appears`). The rule would owe its absence too. But `rewound-stored-file-grows` and `rewound-append-hides-write` demand that a second run acts on a flag that the first had missed before it opened its mark, which no native run does.
-  Any program that looks for a stop file between two inputs would die of it as well. Times of empty files and folders are left out for the same reason: flags are touched and made anew.
+  Any program that looks for a stop file between two inputs would die of it as well.
+- **[The times of a folder](bugs/rewound-folder-times.md).**
 - **Another's store** (`rewound-other-store`) cannot be told from the process's own at home, or in a file too large to copy.
 - **A mapped file is owed until it is unmapped** (`rewound-stored-file-written`), since nothing says when the second run has loaded all again.
 
 ## Cost
-Under `--recover`, each successful `stat`, `fstat` and `access` of a threaded guest goes home. For `stat` that was once measured at 264 µs against 41.
+Under `--recover`, each `stat`, `fstat` and `access` of a threaded guest goes home. For `stat` that was once measured at 264 µs against 41.
 A process that is rewound to before a wait for a file to go or to grow [ends if that happens too soon](bugs/rewound-in-wait.md).
 
 ## A second reading

@@ -4,7 +4,6 @@ Models saw these while testing other things. None has a case.
 
 | lead | seen |
 |---|---|
-| Threaded Python was rewound past a finished wait for a lock file, and went on, though [the rule](cause-rewound-answers.md) says that it ends | 4 of 4 runs |
 | Ten workers of 600 MB on a home of 1 GB: one was killed, and the job had not ended after 27 s | once at 8b984cf8, and once near f497a882 |
 | Eight unrelated jobs with `--on` stood silent together for 8 s | once in three tries |
 | A replay of `pthread_cancel/1-2` differed at `rt_sigaction` | once |

@@ -6,4 +6,9 @@
 
 **Cause.** A `Finding` has only a length and a time of writing. By reading, the owner, the inode and the count of links can change unnoticed too.
 
-**Open.** `tests/cases/rewound-other-mode` failed 3 of 3 runs, and passes with `CONTROL=1`.
+**Fix.** The whole status is owed, of empty files too. Left out are the time of access and the blocks, which reading and writing back change, and [the length, links and times of a folder or a device](rewound-folder-times.md).
+The process's own `chmod` and `chown` count among its own changes.
+
+**Cost.** Another's `chmod`, `ln`, `mv` or `rm` of a file now ends a rewound process that still has to repeat a `stat` or `fstat` of it, and so does a flag that is touched or made anew.
+
+**Test.** `tests/cases/rewound-other-mode`.

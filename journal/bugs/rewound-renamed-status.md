@@ -6,4 +6,6 @@
 
 **Cause.** `follow_question` knows an `fstat` by the present name of its file, so the second run seems to ask another question.
 
-**Open.** `tests/cases/rewound-renamed-status` failed 3 of 3 runs, and passes with `CONTROL=1`.
+**Fix.** A question is known by the identity of the file or folder that it starts from, and its own words. That covers a renamed working folder too.
+
+**Test.** `tests/cases/rewound-renamed-status`.

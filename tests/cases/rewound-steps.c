@@ -92,6 +92,10 @@ int main(int count, char **words) {
             pthread_create(&(pthread_t){0}, NULL, idle, NULL), await("end", NULL);
             break;
         case 'h': strcpy(text, !stat("input", &status) && !(status.st_mode & S_IXUSR) ? "first" : "other"); break;
+        case 'q':
+            while (!stat("input", &status) && access("go", F_OK)) await(".", NULL);
+            break;
+        case 'C': bad = chmod("input", 0600); break;
         case 'd': closedir(opendir("folder")); break;
         }
     }

@@ -187,30 +187,43 @@ pub fn status_buffer(nr: u64, &[_, second, third, _, fifth, _]: &[u64; 6]) -> Op
     }
 }
 
-/// What such a call has told of a regular file.
-pub struct PlainFile {
+/// What such a call has told, but for what reading and writing back change.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Status {
     pub device: u64,
     pub inode: u64,
-    pub len: u64,
-    /// Seconds and nanoseconds.
-    pub modified: (u64, u32),
+    mode: u16,
+    /// Its user and its group.
+    owners: u64,
+    /// Only for a regular file or a link. Those of a folder or a device change with each use that anybody makes of it.
+    contents: Option<Contents>,
 }
 
-impl PlainFile {
-    pub fn in_status(nr: u64, status: &[u8]) -> Option<Self> {
+#[derive(Clone, Copy, PartialEq)]
+struct Contents {
+    len: u64,
+    names: u32,
+    /// Of writing and of change, in seconds and nanoseconds.
+    times: [(u64, u32); 2],
+}
+
+impl Status {
+    pub fn parse(nr: u64, status: &[u8]) -> Option<Self> {
         use std::mem::offset_of;
         let at = |offset: usize| Some(u64::from_le_bytes(*status.get(offset..)?.first_chunk()?));
-        let (mode, device, inode, len) = if nr == SYS_statx as u64 {
-            let major_and_minor = at(offset_of!(statx, stx_dev_major))?;
-            let device = makedev(major_and_minor as u32, (major_and_minor >> 32) as u32);
-            (offset_of!(statx, stx_mode), device, offset_of!(statx, stx_ino), offset_of!(statx, stx_size))
-        } else {
-            let device = at(offset_of!(stat, st_dev))?;
-            (offset_of!(stat, st_mode), device, offset_of!(stat, st_ino), offset_of!(stat, st_size))
-        };
-        let time = if nr == SYS_statx as u64 { offset_of!(statx, stx_mtime) } else { offset_of!(stat, st_mtime) };
-        let modified = (at(time)?, at(time + 8)? as u32);
-        (at(mode)? as u32 & S_IFMT == S_IFREG).then_some(Self { device, inode: at(inode)?, len: at(len)?, modified })
+        macro_rules! offset {
+            ($plain:ident, $extended:ident) => {
+                if nr == SYS_statx as u64 { offset_of!(statx, $extended) } else { offset_of!(stat, $plain) }
+            };
+        }
+        let device = at(offset!(st_dev, stx_dev_major))?;
+        let device = if nr == SYS_statx as u64 { makedev(device as u32, (device >> 32) as u32) } else { device };
+        let (inode, mode) = (at(offset!(st_ino, stx_ino))?, at(offset!(st_mode, stx_mode))? as u16);
+        let time = |offset| Some((at(offset)?, at(offset + 8)? as u32));
+        let times = [time(offset!(st_mtime, stx_mtime))?, time(offset!(st_ctime, stx_ctime))?];
+        let (len, names) = (at(offset!(st_size, stx_size))?, at(offset!(st_nlink, stx_nlink))? as u32);
+        let contents = matches!(u32::from(mode) & S_IFMT, S_IFREG | S_IFLNK).then_some(Contents { len, names, times });
+        Some(Self { device, inode, mode, owners: at(offset!(st_uid, stx_uid))?, contents })
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::bail;
 use roam_abi::filter::changes_names;
 use roam_abi::opens::Open;
-use roam_abi::table::exact::{PlainFile, asks_about_file, jumps, reads_link, status_buffer};
+use roam_abi::table::exact::{Status, asks_about_file, jumps, reads_link, status_buffer};
 use roam_image::window::Window;
 use roam_protocol::Pid;
 use roam_protocol::access::Access;
@@ -14,8 +14,8 @@ use roam_protocol::link::Request;
 use roam_protocol::marshal::{Packet, stdio};
 
 use super::Process;
-use crate::recovery::findings::{Finding, Question};
-use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead};
+use crate::recovery::findings::Question;
+use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead, Part};
 use crate::recovery::links::Reading;
 use crate::recovery::own_changes::{self, FileChange};
 use crate::recovery::{Log, descriptors, effects};
@@ -74,16 +74,14 @@ impl Process {
         }
         let buffer = status_buffer(nr, args).filter(|_| result == 0);
         let status = buffer.map(|buffer| tracee.read(buffer, size_of::<libc::stat>())).transpose()?;
-        let file = status.and_then(|status| PlainFile::in_status(nr, &status));
-        let path =
-            inputs::named_paths(tracee, nr, args).pop().or_else(|| inputs::from_root(tracee, args, Some(0), b""));
-        let Some(question) = path.filter(|path| is_stored(path)).map(|path| Question::new(path, nr, args)) else {
+        let finding = status.and_then(|status| Status::parse(nr, &status));
+        let Some(question) = Question::of(tracee, nr, args).filter(|question| is_stored(&question.path)) else {
             return Ok(());
         };
         if result != 0 {
             owed.note_miss(question);
-        } else if owed.settle(&question, file.as_ref()) {
-            log.inspect(|log| log.effects().note_finding(&question, Finding::of(file.as_ref())));
+        } else if owed.settle(&question, finding) {
+            log.inspect(|log| log.effects().note_finding(&question, finding));
         } else {
             return self.lose_for_input(&question.path);
         }
@@ -132,7 +130,7 @@ impl Process {
         let version = is_plain.then(|| inputs::cached_version(&task, descriptor).ok()).flatten();
         let owed = &mut self.program.owed_inputs;
         if !open.only_reads(args) {
-            version.inspect(|file| owed.waive(file.identity, false));
+            version.inspect(|file| owed.waive(file.identity, Part::Bytes));
             return Ok(());
         }
         // A program that asks `lstat` first does not read what is no longer a link.
@@ -226,7 +224,7 @@ impl Process {
         let (tracee, owed) = (&self.threads.at(tid)?.tracee, &mut self.program.owed_inputs);
         owed.distrust_positions(|descriptor| jumps(nr, args) && descriptor == args[0] as i32);
         let change = FileChange::of(nr, args).filter(|change| change.path.is_some() || !owed.is_empty());
-        let Some(FileChange { descriptor, path, keeps_bytes }) = change else { return Ok(()) };
+        let Some(FileChange { descriptor, path, part }) = change else { return Ok(()) };
         let path = path.and_then(|at| match packet {
             Some(packet) => inputs::from_root(tracee, args, descriptor, packet.text_at(at)?),
             None => inputs::whole_path(tracee, args, descriptor, at),
@@ -236,7 +234,7 @@ impl Process {
             Some(path) => own_changes::file_at(&task, path).await,
             None => descriptor.and_then(|at| Some(inputs::cached_version(&task, args[at] as i32).ok()?.identity)),
         };
-        file.inspect(|file| owed.waive(*file, keeps_bytes));
+        file.inspect(|file| owed.waive(*file, part));
         Ok(())
     }
 

@@ -4,27 +4,38 @@
 //! A file that has gone may be a flag that comes back. So the process may go on asking for it, but have no effect meanwhile.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::ffi::OsString;
+use std::hash::{Hash, Hasher};
 use std::path::{Path, PathBuf};
 
-use roam_abi::table::exact::PlainFile;
+use roam_abi::table::exact::Status;
 use roam_abi::table::{self, Arg};
+use roam_os::tracee::Tracee;
 
-use super::inputs::MOST_PATHS;
+use super::inputs::{MOST_PATHS, start_of, text_at};
 use crate::files::mapped::Identity;
 
-/// One more is an effect. So many take some 25 MB.
+/// One more is an effect. So many take some 40 MB.
 const MOST_FINDINGS: usize = 1 << 16;
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+/// Two are the same even if the file or the folder that they start from has been renamed in between.
+#[derive(Clone, Eq)]
 pub struct Question {
+    /// From the root, by the names of the moment.
     pub path: PathBuf,
+    wording: Wording,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Wording {
+    start: Option<Identity>,
+    text: OsString,
     nr: u64,
     flags: [u32; 6],
 }
 
-/// The length of a plain file that has any, and when that was written. Of all else, only that it is there.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Finding(Option<(u64, (u64, u32))>);
+/// `access` tells no status.
+pub type Finding = Option<Status>;
 
 #[derive(Default)]
 pub struct Findings {
@@ -45,16 +56,33 @@ pub struct OwedFindings {
 }
 
 impl Question {
-    pub fn new(path: PathBuf, nr: u64, args: &[u64; 6]) -> Self {
+    /// For a call about one path, or else about its first argument.
+    pub fn of(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<Self> {
         let shape = table::shape(nr, args).unwrap_or_default();
+        let text = shape.iter().position(|arg| matches!(arg, Arg::Path)).and_then(|at| text_at(thread, args[at]));
+        let text = PathBuf::from(text.unwrap_or_default());
+        let (start, path) = if text.is_absolute() {
+            (None, text.clone())
+        } else {
+            let (task, link) =
+                (thread.task().ok()?, start_of(args, matches!(shape.first(), Some(Arg::Fd)).then_some(0)));
+            (task.follow(&link).and_then(Identity::of).ok(), task.read_link(&link).ok()?.join(&text))
+        };
         let flag = |at: usize| if matches!(shape.get(at), Some(Arg::Int)) { args[at] as u32 } else { 0 };
-        Self { path, nr, flags: std::array::from_fn(flag) }
+        let text = if start.is_some() { text } else { path.clone() }.into();
+        Some(Self { path, wording: Wording { start, text, nr, flags: std::array::from_fn(flag) } })
     }
 }
 
-impl Finding {
-    pub fn of(file: Option<&PlainFile>) -> Self {
-        Self(file.filter(|file| file.len > 0).map(|file| (file.len, file.modified)))
+impl PartialEq for Question {
+    fn eq(&self, other: &Self) -> bool {
+        self.wording == other.wording
+    }
+}
+
+impl Hash for Question {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.wording.hash(state);
     }
 }
 
@@ -104,9 +132,10 @@ impl OwedFindings {
     }
 
     /// The second run has found something. Returns false if the first had found something else.
-    pub fn settle(&mut self, question: &Question, file: Option<&PlainFile>) -> bool {
+    pub fn settle(&mut self, question: &Question, finding: Finding) -> bool {
         let Some(runs) = self.answers.get_mut(question) else { return true };
-        let is_waived = file.is_some_and(|it| self.waived.contains(&Identity { device: it.device, inode: it.inode }));
+        let is_waived =
+            finding.is_some_and(|it| self.waived.contains(&Identity { device: it.device, inode: it.inode }));
         let (before, times) = runs.pop_front().expect("none is left empty");
         if times > 1 {
             runs.push_front((before, times - 1));
@@ -114,7 +143,7 @@ impl OwedFindings {
             self.answers.remove(question);
             self.missed.remove(question);
         }
-        is_waived || before == Finding::of(file)
+        is_waived || before == finding
     }
 
     pub fn waive(&mut self, file: Identity) {

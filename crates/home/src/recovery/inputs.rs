@@ -4,7 +4,7 @@
 //! path still leads to the same bytes, and from then on it is *owed* them until it has read them for the second time.
 
 use std::collections::{HashMap, HashSet};
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
@@ -56,6 +56,14 @@ pub struct OwedRead {
     pub until: Option<u64>,
 }
 
+/// What a process changes of a file.
+#[derive(Clone, Copy)]
+pub enum Part {
+    Rights,
+    Times,
+    Bytes,
+}
+
 impl OwedInputs {
     /// But for installed files that nobody has touched.
     pub fn is_empty(&self) -> bool {
@@ -88,15 +96,15 @@ impl OwedInputs {
     }
 
     /// The process is changing this file itself, which is no loss to it.
-    pub fn waive(&mut self, file: Identity, keeps_bytes: bool) {
+    pub fn waive(&mut self, file: Identity, part: Part) {
+        self.findings.waive(file);
+        match part {
+            Part::Rights => return,
+            Part::Times => self.mapped.waive_times(file),
+            Part::Bytes => self.mapped.waive(file),
+        }
         self.reads.retain(|read| read.version.identity != file);
         self.paths.0.retain(|_, input| input.version.identity != file);
-        self.findings.waive(file);
-        if keeps_bytes {
-            self.mapped.waive_times(file);
-        } else {
-            self.mapped.waive(file);
-        }
     }
 
     /// Returns the descriptor of one that has changed, and otherwise forgets those that are settled.
@@ -189,20 +197,30 @@ pub fn named_paths(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<PathBuf> {
 
 /// The same for one path. `folder` and `path` are indices of arguments.
 pub fn whole_path(thread: &Tracee, args: &[u64; 6], folder: Option<usize>, path: usize) -> Option<PathBuf> {
-    let mut bytes = vec![0; libc::PATH_MAX as usize];
-    let len = thread.read_some(args[path], &mut bytes);
-    from_root(thread, args, folder, CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes())
+    from_root(thread, args, folder, text_at(thread, args[path])?.as_bytes())
 }
 
-/// The same for a path that has been read.
+pub fn text_at(thread: &Tracee, address: u64) -> Option<OsString> {
+    let mut bytes = vec![0; libc::PATH_MAX as usize];
+    let len = thread.read_some(address, &mut bytes);
+    Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()).to_owned())
+}
+
+/// As `whole_path`, for a path that has been read.
 pub fn from_root(thread: &Tracee, args: &[u64; 6], folder: Option<usize>, path: &[u8]) -> Option<PathBuf> {
     let path = Path::new(OsStr::from_bytes(path));
-    let start = match folder.map(|at| args[at] as i32) {
-        _ if path.is_absolute() => return Some(path.to_owned()),
+    if path.is_absolute() {
+        return Some(path.to_owned());
+    }
+    Some(thread.task().ok()?.read_link(&start_of(args, folder)).ok()?.join(path))
+}
+
+/// The link in /proc to where a relative path begins.
+pub fn start_of(args: &[u64; 6], folder: Option<usize>) -> String {
+    match folder.map(|at| args[at] as i32) {
         None | Some(libc::AT_FDCWD) => "cwd".to_owned(),
         Some(folder) => format!("fd/{folder}"),
-    };
-    Some(thread.task().ok()?.read_link(&start).ok()?.join(path))
+    }
 }
 
 /// What home's kernel last knew of the file behind a descriptor.

@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::inputs::{OwedInputs, find};
+use super::inputs::{OwedInputs, Part, find};
 use crate::files::mapped::Identity;
 
 /// Files whose servers take longer to answer may have changed.
@@ -22,26 +22,29 @@ pub struct FileChange {
     /// Of the file itself, unless there is a path.
     pub descriptor: Option<usize>,
     pub path: Option<usize>,
-    pub keeps_bytes: bool,
+    pub part: Part,
 }
 
 impl FileChange {
     #[allow(non_upper_case_globals)]
     pub fn of(nr: u64, args: &[u64; 6]) -> Option<Self> {
-        let (descriptor, path, keeps_bytes) = match nr as i64 {
-            SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => (Some(0), None, false),
-            SYS_sendfile | SYS_ftruncate | SYS_fallocate => (Some(0), None, false),
-            SYS_copy_file_range | SYS_splice => (Some(2), None, false),
-            SYS_truncate => (None, Some(0), false),
-            SYS_fsetxattr | SYS_fremovexattr => (Some(0), None, true),
-            SYS_utime | SYS_utimes | SYS_setxattr | SYS_lsetxattr => (None, Some(0), true),
-            SYS_utimensat | SYS_futimesat => (Some(0), Some(1), true),
+        let (descriptor, path, part) = match nr as i64 {
+            SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => (Some(0), None, Part::Bytes),
+            SYS_sendfile | SYS_ftruncate | SYS_fallocate => (Some(0), None, Part::Bytes),
+            SYS_copy_file_range | SYS_splice => (Some(2), None, Part::Bytes),
+            SYS_truncate => (None, Some(0), Part::Bytes),
+            SYS_fsetxattr | SYS_fremovexattr => (Some(0), None, Part::Times),
+            SYS_utime | SYS_utimes | SYS_setxattr | SYS_lsetxattr => (None, Some(0), Part::Times),
+            SYS_utimensat | SYS_futimesat => (Some(0), Some(1), Part::Times),
+            SYS_fchmod | SYS_fchown => (Some(0), None, Part::Rights),
+            SYS_chmod | SYS_chown | SYS_lchown => (None, Some(0), Part::Rights),
+            SYS_fchmodat | SYS_fchmodat2 | SYS_fchownat => (Some(0), Some(1), Part::Rights),
             _ => {
                 let open = Open::of(nr).filter(|open| open.flags.is_some_and(|at| args[at] as i32 & O_TRUNC != 0))?;
-                (open.folder, open.path, false)
+                (open.folder, open.path, Part::Bytes)
             }
         };
-        Some(Self { descriptor, path, keeps_bytes })
+        Some(Self { descriptor, path, part })
     }
 }
 
@@ -61,7 +64,7 @@ pub async fn waive_name(owed: &mut OwedInputs, process: &Task, changed: PathBuf)
     let (folder, file, aliases) = in_root(process, look).await??;
     aliases.iter().for_each(|alias| owed.waive_name(alias));
     file.inspect(|file| owed.findings.waive(*file));
-    owed.waive(folder, false);
+    owed.waive(folder, Part::Bytes);
     Some(())
 }
 

@@ -129,7 +129,7 @@ impl Body {
         answer: &Answer,
         is_leased: bool,
     ) -> bool {
-        let is_owed = (asks_about_file(notice.nr, &notice.args) || reads_link(notice.nr)) && answer.result >= 0;
+        let is_owed = asks_about_file(notice.nr, &notice.args) || reads_link(notice.nr);
         if self.may_be_rewound() && is_owed {
             return false;
         }

@@ -1,0 +1,7 @@
+# A rewound process gets a newer time of a folder
+
+**Found by** the model that mended [rewound-other-mode](rewound-other-mode.md).
+
+**Cause.** The length, links and times of a folder or a device are not owed. Python asks for the status of its script's folder at each import, and `realpath` for that of `/tmp`. Any file that anybody makes there would end the process.
+
+**Open.** No call shows whether the program uses those fields. `tests/cases/rewound-folder-times` shows it.
