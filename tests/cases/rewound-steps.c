@@ -32,6 +32,16 @@ static void *store_when_due(void *mapping) {
     return idle(NULL);
 }
 
+static void *rename_when_due(void *nothing) {
+    await("due", NULL);
+    return rename("due", "saved") ? nothing : idle(nothing);
+}
+
+static void *log_when_due(void *nothing) {
+    await("due", NULL);
+    return system("echo more >>log") ? nothing : idle(nothing);
+}
+
 int main(int count, char **words) {
     char text[6] = "", *mapping = text;
     int input = -1, bad = 0;
@@ -49,7 +59,7 @@ int main(int count, char **words) {
         case 'L': input = open(!lstat("input", &status) && S_ISLNK(status.st_mode) ? realpath("input", NULL) : "input", O_RDONLY); break;
         case 's': bad = lseek(input, 0, SEEK_END) < 0; break;
         case 'S': bad = lseek(input, 0, SEEK_SET) < 0; break;
-        case 'k': bad = !access("due", F_OK) && rename("due", "saved"); break;
+        case 'k': pthread_create(&(pthread_t){0}, NULL, rename_when_due, NULL); break;
         case 'z': strcpy(text, !stat("input", &status) && status.st_size == 6 ? "first" : "other"); break;
         case 'Z': strcpy(text, !fstat(input, &status) && status.st_size == 6 ? "first" : "other"); break;
         case 'i': strcpy(text, !stat("input", &status) && status.st_mtime != 1 ? "first" : "other"); break;
@@ -73,10 +83,10 @@ int main(int count, char **words) {
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
         case 'T': mapping[5] = '!'; break;
-        case 'V': if (!access("due", F_OK)) mapping[5] = '!'; break;
+        case 'R': strcpy(text, open("input", O_RDONLY) < 0 ? "other" : "first"); break;
         case 't': memcpy(text, mapping, 5); break;
         case 'j': bad = stat("log", &status); break;
-        case 'y': bad = !access("due", F_OK) && system("echo more >>log"); break;
+        case 'y': pthread_create(&(pthread_t){0}, NULL, log_when_due, NULL); break;
         case 'f':
             for (int number = 1; number <= 5000; number++) {
                 char name[32];
@@ -84,7 +94,6 @@ int main(int count, char **words) {
                 bad |= stat(name, &status);
             }
             break;
-        case 'D': sleep(3); break;
         case 'F': printf("read %s", text), *text = 0; break;
         case 'H': pthread_create(&(pthread_t){0}, NULL, store_when_due, mapping); break;
         case 'I':
@@ -96,6 +105,8 @@ int main(int count, char **words) {
             while (!stat("input", &status) && access("go", F_OK)) await(".", NULL);
             break;
         case 'C': bad = chmod("input", 0600); break;
+        case 'U': bad = unlink("input"); break;
+        case 'Q': await("end", NULL); break;
         case 'd': closedir(opendir("folder")); break;
         }
     }

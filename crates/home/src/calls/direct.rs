@@ -389,11 +389,10 @@ impl Loan {
         let is_special = match nr as i64 {
             // Even one that fails can unmap something.
             _ if table::changes_mappings(nr) => true,
+            _ if roam_abi::opens::is_open(nr) => result >= 0 || self.may_be_rewound,
+            _ if table::exact::reads_link(nr) || table::exact::asks_about_file(nr, args) => self.may_be_rewound,
             _ if result < 0 => false,
-            _ if roam_abi::opens::is_open(nr) => true,
             libc::SYS_pidfd_getfd => true,
-            _ if self.may_be_rewound && table::exact::reads_link(nr) => true,
-            _ if self.may_be_rewound && table::exact::asks_about_file(nr, args) => true,
             _ if self.threads.len() > 1 && signalled_thread(packet).is_some() => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),

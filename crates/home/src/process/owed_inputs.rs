@@ -14,7 +14,7 @@ use roam_protocol::link::Request;
 use roam_protocol::marshal::{Packet, stdio};
 
 use super::Process;
-use crate::recovery::findings::Question;
+use crate::recovery::findings::{Finding, Question};
 use crate::recovery::inputs::{self, Input, OwedInputs, OwedRead, Part};
 use crate::recovery::links::Reading;
 use crate::recovery::own_changes::{self, FileChange};
@@ -22,6 +22,11 @@ use crate::recovery::{Log, descriptors, effects};
 
 fn is_missing(result: i64) -> bool {
     [libc::ENOENT, libc::ENOTDIR, libc::EACCES].iter().any(|error| result == -i64::from(*error))
+}
+
+/// Whether the result says something of the path, and not of the call or the moment.
+fn is_answer(nr: u64, result: i64) -> bool {
+    result >= 0 || is_missing(result) || reads_link(nr) && result == -i64::from(libc::EINVAL)
 }
 
 fn is_stored(path: &Path) -> bool {
@@ -34,10 +39,12 @@ impl Process {
         if result >= 0 {
             self.waive_changed_names(tid, nr, args).await?;
         }
+        if asks_about_file(nr, args) || reads_link(nr) || Open::of(nr).is_some_and(|open| open.only_reads(args)) {
+            self.follow_question(tid, nr, args, result)?;
+        }
         match Open::of(nr) {
             Some(open) => self.follow_input(tid, open, args, result),
             None if reads_link(nr) => self.follow_link(tid, nr, args, result),
-            None if asks_about_file(nr, args) => self.follow_question(tid, nr, args, result),
             None => Ok(()),
         }
     }
@@ -62,36 +69,46 @@ impl Process {
         !self.program.owed_inputs.mapped.is_empty() || !self.program.owed_inputs.is_empty()
     }
 
+    /// Of an open or a `readlink`, only whether it finds a file. What is in that is followed apart.
     fn follow_question(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
-        let (log, tracee) = (self.log_of_threads().filter(|_| result == 0), &self.threads.at(tid)?.tracee);
+        let (log, tracee) = (self.log_of_threads(), &self.threads.at(tid)?.tracee);
         let owed = &mut self.program.owed_inputs.findings;
-        if log.is_none() && owed.is_empty() || result != 0 && !is_missing(result) {
+        if log.is_none() && owed.is_empty() || !is_answer(nr, result) {
             return Ok(());
         }
         let memory = Window { thread: tracee, regions: None };
-        if args[5] == stdio::SIZES_BUFFER || self.role.is_native() && stdio::sizes_buffer(nr, args, &memory) {
+        if args[5] == stdio::SIZES_BUFFER && asks_about_file(nr, args)
+            || self.role.is_native() && stdio::sizes_buffer(nr, args, &memory)
+        {
             return Ok(());
         }
         let buffer = status_buffer(nr, args).filter(|_| result == 0);
         let status = buffer.map(|buffer| tracee.read(buffer, size_of::<libc::stat>())).transpose()?;
-        let finding = status.and_then(|status| Status::parse(nr, &status));
+        let status = status.and_then(|status| Status::parse(nr, &status));
         let Some(question) = Question::of(tracee, nr, args).filter(|question| is_stored(&question.path)) else {
             return Ok(());
         };
-        if result != 0 {
-            owed.note_miss(question);
-        } else if owed.settle(&question, finding) {
-            log.inspect(|log| log.effects().note_finding(&question, finding));
-        } else {
+        let was_owed = is_missing(result) && owed.settle_miss(&question);
+        if !is_missing(result) && !owed.settle(&question, status) {
             return self.lose_for_input(&question.path);
         }
+        let Some(log) = log else { return Ok(()) };
+        log.effects().note_findings(|findings| match is_missing(result) {
+            true if was_owed => findings.add(&question, Finding::Nothing, 1),
+            true => findings.note_miss(tid, &question),
+            false => {
+                findings.end_wait(tid, &question);
+                if asks_about_file(nr, args) {
+                    findings.add(&question, Finding::File(status), 1);
+                }
+            }
+        });
         Ok(())
     }
 
     fn follow_link(&mut self, tid: Pid, nr: u64, args: &[u64; 6], result: i64) -> anyhow::Result<()> {
         let log = self.log_of_threads().filter(|_| result > 0);
-        let is_answer = result > 0 || is_missing(result) || result == -i64::from(libc::EINVAL);
-        if !is_answer || log.is_none() && self.program.owed_inputs.is_empty() {
+        if !is_answer(nr, result) || log.is_none() && self.program.owed_inputs.is_empty() {
             return Ok(());
         }
         let (tracee, buffer) = (&self.threads.at(tid)?.tracee, if nr == libc::SYS_readlink as u64 { 1 } else { 2 });
@@ -131,6 +148,8 @@ impl Process {
         let owed = &mut self.program.owed_inputs;
         if !open.only_reads(args) {
             version.inspect(|file| owed.waive(file.identity, Part::Bytes));
+            // It may have made a file that it had missed.
+            path.iter().chain(&name).filter(|_| is_plain).for_each(|path| owed.findings.waive_under(path));
             return Ok(());
         }
         // A program that asks `lstat` first does not read what is no longer a link.
@@ -150,7 +169,9 @@ impl Process {
             (Some(log), Some(_)) if self.job.watches_reads.get() => {
                 log.effects().note("an open that its job may watch")
             }
-            (Some(log), Some((path, version))) => log.effects().note_input(&path, &name.unwrap_or_default(), version),
+            (Some(log), Some((path, version))) => {
+                log.effects().note_input(tid, &path, &name.unwrap_or_default(), version)
+            }
             (Some(log), None) if !is_missing => log.effects().note("the opening of a device or a pipe"),
             _ => {}
         }

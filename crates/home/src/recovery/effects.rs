@@ -22,7 +22,7 @@ use roam_protocol::marshal::Packet;
 use tokio::time::Instant;
 
 use super::descriptors::{Descriptors, Kind};
-use super::findings::{Finding, Findings, Question};
+use super::findings::Findings;
 use super::inputs::Inputs;
 use super::jvm_counters::JvmCounters;
 use super::links::{Links, Reading};
@@ -248,8 +248,11 @@ impl Effects {
         }
     }
 
-    pub fn note_input(&mut self, path: &Path, name: &Path, version: Version) {
+    pub fn note_input(&mut self, tid: Pid, path: &Path, name: &Path, version: Version) {
         self.judge("the opening of a file that has changed", |footprint| {
+            if !footprint.inputs.include(path) {
+                footprint.findings.go_on(tid);
+            }
             footprint.latest_effect.is_none() && !footprint.inputs.add(path, name, version)
         });
     }
@@ -260,9 +263,12 @@ impl Effects {
         });
     }
 
-    pub fn note_finding(&mut self, question: &Question, finding: Finding) {
+    pub fn note_findings(&mut self, note: impl Fn(&mut Findings)) {
         self.judge("too many questions about files", |footprint| {
-            footprint.latest_effect.is_none() && !footprint.findings.add(question, finding)
+            footprint.latest_effect.is_none() && {
+                note(&mut footprint.findings);
+                footprint.findings.is_too_many()
+            }
         });
     }
 
@@ -332,7 +338,10 @@ impl Footprint {
         match request {
             Request::Packet(packet) if packet.has_buffer_in_place() => Verdict::Effect,
             Request::Packet(packet) => self.judge_call(pid, tid, packet),
-            Request::Clone { flags } => harmless_if(flags & THREAD == THREAD),
+            Request::Clone { flags } => {
+                self.findings.go_on(tid);
+                harmless_if(flags & THREAD == THREAD)
+            }
             Request::Access(access, _) => harmless_if(self.may_access(access)),
             Request::MayProtect(..) => Verdict::Harmless,
             Request::Fault(_) | Request::TakeSignals | Request::GoHome { .. } | Request::CannotShare(_) => {

@@ -2,6 +2,9 @@
 //! question must get the same answers again, in their order and as often.
 //!
 //! A file that has gone may be a flag that comes back. So the process may go on asking for it, but have no effect meanwhile.
+//!
+//! A thread that misses a file may be waiting for it. So a miss is owed only once that thread has *gone on*, by opening a
+//! new input or starting a thread.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::OsString;
@@ -11,6 +14,7 @@ use std::path::{Path, PathBuf};
 use roam_abi::table::exact::Status;
 use roam_abi::table::{self, Arg};
 use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
 
 use super::inputs::{MOST_PATHS, start_of, text_at};
 use crate::files::mapped::Identity;
@@ -34,12 +38,18 @@ struct Wording {
     flags: [u32; 6],
 }
 
-/// `access` tells no status.
-pub type Finding = Option<Status>;
+#[derive(Clone, Copy, PartialEq)]
+pub enum Finding {
+    Nothing,
+    /// Not every call tells a status.
+    File(Option<Status>),
+}
 
 #[derive(Default)]
 pub struct Findings {
     answers: HashMap<Question, Runs>,
+    /// What each thread has missed since it last went on, and how often.
+    misses: HashMap<Pid, HashMap<Question, u64>>,
     count: usize,
 }
 
@@ -87,17 +97,37 @@ impl Hash for Question {
 }
 
 impl Findings {
-    /// Returns false if there is no room to remember it.
-    pub fn add(&mut self, question: &Question, finding: Finding) -> bool {
+    pub fn is_too_many(&self) -> bool {
+        self.count > MOST_FINDINGS
+    }
+
+    pub fn add(&mut self, question: &Question, finding: Finding, times: u64) {
         let runs = self.answers.entry(question.clone()).or_insert_with(|| Runs::with_capacity(1));
         match runs.back_mut() {
-            Some((last, times)) if *last == finding => *times += 1,
+            Some((last, before)) if *last == finding => *before += times,
             _ => {
-                runs.push_back((finding, 1));
+                runs.push_back((finding, times));
                 self.count += 1;
             }
         }
-        self.count <= MOST_FINDINGS
+    }
+
+    pub fn note_miss(&mut self, tid: Pid, question: &Question) {
+        let times = self.misses.entry(tid).or_default().entry(question.clone()).or_default();
+        self.count += usize::from(*times == 0);
+        *times += 1;
+    }
+
+    /// The thread has found the file.
+    pub fn end_wait(&mut self, tid: Pid, question: &Question) {
+        self.count -= usize::from(self.misses.get_mut(&tid).is_some_and(|misses| misses.remove(question).is_some()));
+    }
+
+    pub fn go_on(&mut self, tid: Pid) {
+        for (question, times) in self.misses.remove(&tid).unwrap_or_default() {
+            self.count -= 1;
+            self.add(&question, Finding::Nothing, times);
+        }
     }
 
     /// They come before what an earlier run had found, and this one had not got to.
@@ -127,23 +157,32 @@ impl OwedFindings {
         self.missed.iter().next().map(|question| question.path.clone())
     }
 
-    pub fn note_miss(&mut self, question: Question) {
-        self.missed.extend(self.answers.contains_key(&question).then_some(question));
+    /// The second run has found nothing. Returns whether that was owed to it.
+    pub fn settle_miss(&mut self, question: &Question) -> bool {
+        match self.answers.get(question).and_then(Runs::front) {
+            Some((Finding::Nothing, _)) => return self.take(question).is_some(),
+            Some(_) => _ = self.missed.insert(question.clone()),
+            None => {}
+        }
+        false
     }
 
-    /// The second run has found something. Returns false if the first had found something else.
-    pub fn settle(&mut self, question: &Question, finding: Finding) -> bool {
-        let Some(runs) = self.answers.get_mut(question) else { return true };
-        let is_waived =
-            finding.is_some_and(|it| self.waived.contains(&Identity { device: it.device, inode: it.inode }));
-        let (before, times) = runs.pop_front().expect("none is left empty");
+    /// The second run has found a file. Returns false if the first had found something else.
+    pub fn settle(&mut self, question: &Question, status: Option<Status>) -> bool {
+        let is_waived = status.is_some_and(|it| self.waived.contains(&Identity { device: it.device, inode: it.inode }));
+        self.take(question).is_none_or(|before| is_waived || before == Finding::File(status))
+    }
+
+    fn take(&mut self, question: &Question) -> Option<Finding> {
+        let runs = self.answers.get_mut(question)?;
+        let (before, times) = runs.pop_front()?;
         if times > 1 {
             runs.push_front((before, times - 1));
         } else if runs.is_empty() {
             self.answers.remove(question);
             self.missed.remove(question);
         }
-        is_waived || before == finding
+        Some(before)
     }
 
     pub fn waive(&mut self, file: Identity) {

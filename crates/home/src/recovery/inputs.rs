@@ -128,6 +128,10 @@ impl Inputs {
         self.0.is_empty()
     }
 
+    pub fn include(&self, path: &Path) -> bool {
+        self.0.contains_key(path)
+    }
+
     /// Returns false if a second run could not get the same at each open, or there is no room to remember this one.
     pub fn add(&mut self, path: &Path, name: &Path, version: Version) -> bool {
         if self.0.len() >= MOST_PATHS {
