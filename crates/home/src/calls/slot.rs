@@ -33,6 +33,8 @@ use crate::trace::saved_call::SavedCall;
 const STACK_BYTES: u64 = 32 << 10;
 /// Buffers up to this size need no mapping of their own. It is touched only as far as it is used.
 const USUAL_BUFFER_BYTES: u64 = USUAL_SCRATCH_BYTES - STACK_BYTES;
+/// glibc gives each larger buffer a mapping of its own, which shrinks without a copy.
+const LARGE_INPUT_BYTES: u64 = 32 << 20;
 
 /// The zero flag, after a `cmpxchg`.
 const EXCHANGED: u64 = 1 << 6;
@@ -210,12 +212,19 @@ impl Slot {
 
     /// Gives the thread a call. Returns its arguments, or `None` if it is malformed or the memory is not there.
     pub fn post(&mut self, sequence: u64, mut packet: Packet, thread: Option<&Tracee>) -> Option<[u64; 6]> {
+        let is_large = packet.input_bytes() > USUAL_BUFFER_BYTES;
         let (args, entry) = match self.mailbox.buffer_for(packet.size()) {
             Some(buffer) => lay_out(&packet, buffer, &self.mailbox, thread),
-            None => lay_out(&packet, self.buffers(), &Window { thread: thread?, regions: None }, thread),
+            None => {
+                let scratch = Window { thread: thread?, regions: None };
+                if packet.input_bytes() > LARGE_INPUT_BYTES {
+                    packet.move_inputs(self.buffers(), &scratch)?;
+                }
+                lay_out(&packet, self.buffers(), &scratch, thread)
+            }
         }?;
         // The call may block for good, as on a pipe, and one copy is all that it would have natively.
-        if packet.input_bytes() > USUAL_BUFFER_BYTES {
+        if is_large {
             packet.drop_inputs();
         }
         if let Repeat::Owed { overtakings } = &mut self.repeat

@@ -223,11 +223,34 @@ impl Packet {
         written.then(|| std::array::from_fn(relocate))
     }
 
+    /// Does the bulk of [`Packet::lay_out`] for a large call, and frees each piece at once. So its inputs are never there twice.
+    pub fn move_inputs(&mut self, base: u64, scratch: &impl Memory) -> Option<()> {
+        let kept = self.relative_words.iter().map(|at| *at as usize + 8).fold(PIECE_BYTES, usize::max);
+        if self.inputs.bytes.len() <= kept || self.gathers_from_inputs() || !self.fits_at(base) {
+            return Some(());
+        }
+        let Pieces { spans, bytes } = &mut self.inputs;
+        while bytes.len() > kept {
+            let last = spans.pop()?;
+            let len = (last.len as usize).min(PIECE_BYTES).min(bytes.len() - kept);
+            let (rest, from) = (last.part(0..last.len as usize - len), bytes.len() - len);
+            (scratch.write(base + rest.end(), &bytes[from..]) == len).then_some(())?;
+            spans.extend((rest.len > 0).then_some(rest));
+            bytes.truncate(from);
+            bytes.shrink_to_fit();
+        }
+        Some(())
+    }
+
     /// Frees the inputs of a call that has been laid out, unless [`Packet::gather`] needs them.
     pub fn drop_inputs(&mut self) {
-        if !self.watches.iter().any(|watch| matches!(watch, Watch::Changed(..) | Watch::Overwritten(_))) {
+        if !self.gathers_from_inputs() {
             self.inputs = Pieces::default();
         }
+    }
+
+    fn gathers_from_inputs(&self) -> bool {
+        self.watches.iter().any(|watch| matches!(watch, Watch::Changed(..) | Watch::Overwritten(_)))
     }
 
     /// Collects what the kernel wrote in a call that was laid out at `base` and returned `result`.
