@@ -6,4 +6,6 @@
 
 **Cause.** `may_hold` now refuses encrypted files, and `Mapped::is_in_the_way` takes each refusal for want of room.
 
-**Open.** `tests/cases/encrypted-unmap-comes-home` shows it.
+**Fix.** The reason now names the encryption. The return stays: the log holds the file, which would stay readable after its folder is locked.
+
+**Test.** `tests/cases/encrypted-unmap-comes-home`.

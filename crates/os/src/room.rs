@@ -23,8 +23,11 @@ struct Room {
 /// Whether no write would miss the file's room. Programs do not delete installed software to make any. Only for a local file system.
 /// Nor may an encrypted file be held, since it would stay readable when its folder is locked.
 pub fn may_hold(file: impl AsFd) -> bool {
-    let is_encrypted = cached_status(&file, "").is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::ENCRYPTED));
-    !is_encrypted && is_ample_beside(&file) || is_installed(&file)
+    !is_encrypted(&file) && is_ample_beside(&file) || is_installed(&file)
+}
+
+pub fn is_encrypted(file: impl AsFd) -> bool {
+    cached_status(file, "").is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::ENCRYPTED))
 }
 
 /// Whether it is root's, and under `/usr` or `/etc`.

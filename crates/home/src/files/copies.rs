@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use roam_abi::cpu::PAGE;
 use roam_image::memory::overlaps;
+use roam_os::room;
 use roam_protocol::image::{Backing, Image, Mapping};
 use roam_protocol::ranges::{self, Ranges};
 
@@ -18,6 +19,8 @@ const MOST_DELETED_BYTES: u64 = 64 << 20;
 const SWEEP_BYTES: u64 = MOST_DELETED_BYTES / 8;
 
 pub const SHORT_OF_ROOM: &str = "a replay would need a file that it has unmapped, on a disk that is short of room";
+pub const ENCRYPTED: &str =
+    "a replay would need an encrypted file that it has unmapped, whose folder could then not be locked";
 
 /// Where a body maps copies, and of what.
 #[derive(Clone, Default)]
@@ -168,11 +171,17 @@ impl PinnedFiles {
         let deleted = unmapped.iter().filter(|source| source.file().is_deleted());
         self.burden = if lacks_descriptors && !unmapped.is_empty() {
             Some("its job has mapped more files than home can keep for a replay")
-        } else if unmapped.iter().any(|source| source.file().is_in_the_way()) {
-            Some(SHORT_OF_ROOM)
+        } else if let Some(reason) = why_in_the_way(&unmapped) {
+            Some(reason)
         } else {
             let is_over = deleted.map(|source| source.id.len).sum::<u64>() > MOST_DELETED_BYTES;
             is_over.then_some("it has deleted more of the files that it had mapped than home can keep for a replay")
         };
     }
+}
+
+/// Why a log must not hold one of these unmapped files.
+pub fn why_in_the_way(unmapped: &[Arc<Source>]) -> Option<&'static str> {
+    let file = unmapped.iter().map(|source| source.file()).find(|file| file.is_in_the_way())?;
+    Some(if room::is_encrypted(&*file.place) { ENCRYPTED } else { SHORT_OF_ROOM })
 }

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::Process;
 use super::later_images::Schedule;
 use super::moving::Recall;
-use crate::files::copies::{PinnedFiles, SHORT_OF_ROOM};
+use crate::files::copies::{ENCRYPTED, PinnedFiles, SHORT_OF_ROOM};
 use crate::files::sources::Source;
 use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost, StoredPages};
@@ -206,7 +206,7 @@ impl Process {
     /// At home it needs no log, and it leaves again with a new image.
     pub fn recall_if_files_are_a_burden(&mut self) {
         if let Some(reason) = self.recovery.start.as_ref().and_then(|start| start.files.burden)
-            && (reason != SHORT_OF_ROOM || self.placing.could_fit_home(0))
+            && (![SHORT_OF_ROOM, ENCRYPTED].contains(&reason) || self.placing.could_fit_home(0))
         {
             self.recall.get_or_insert_with(|| Recall { reason: reason.to_owned(), native_call: None });
         }

@@ -14,6 +14,7 @@ use roam_protocol::link::{Order, Outcome};
 use roam_protocol::ranges::{self, Ranges};
 use tokio::time::{Instant, timeout_at};
 
+use crate::files::copies::why_in_the_way;
 use crate::files::mapped::{Identity, Mapped};
 use crate::process::Process;
 use crate::process::moving::Recall;
@@ -104,12 +105,12 @@ impl Process {
     }
 
     /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping, unless a log
-    /// holds it. Returns whether such a file is in the way.
-    pub fn forget_copies(&mut self, range: &Range<u64>) -> bool {
-        let Some(deputy) = self.role.deputy_mut() else { return false };
+    /// holds it. Returns why such a file is in the way, if one is.
+    pub fn forget_copies(&mut self, range: &Range<u64>) -> Option<&'static str> {
+        let deputy = self.role.deputy_mut()?;
         deputy.untold = ranges::subtract(&deputy.untold, std::slice::from_ref(range));
         let unmapped = deputy.copies.remove(range);
-        self.job.spec.recovery.is_some() && unmapped.iter().any(|source| source.file().is_in_the_way())
+        self.job.spec.recovery.as_ref().and_then(|_| why_in_the_way(&unmapped))
     }
 
     /// A log lets go of its files only by ending: at once by a return if home has room, and otherwise by a later image.

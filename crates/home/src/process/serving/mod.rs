@@ -34,7 +34,6 @@ use roam_protocol::marshal::{MAX_SIZE, NO_ROOM, Packet};
 use roam_protocol::{Pid, ranges};
 use roam_stub::code;
 
-use crate::files::copies::SHORT_OF_ROOM;
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::process::moving::deputy;
@@ -276,8 +275,8 @@ impl Process {
             libc::SYS_rt_sigaction if args[1] != 0 && signals.iter().all(|it| it.info.signal() != args[0] as i32) => {
                 self.program.spent_handlers.forget(args[0] as i32)
             }
-            libc::SYS_munmap if self.forget_copies(&pages(args[0], args[1])) => {
-                Box::pin(self.end_log_for_files(SHORT_OF_ROOM)).await
+            libc::SYS_munmap if let Some(reason) = self.forget_copies(&pages(args[0], args[1])) => {
+                Box::pin(self.end_log_for_files(reason)).await
             }
             libc::SYS_shmdt => {
                 let shared = maps::list(tid.0)?.into_iter().filter(|region| region.shared);
@@ -288,8 +287,8 @@ impl Process {
                 // The kernel may have merged a file's mapping with its neighbours.
                 let is_segment = packet.nr() == libc::SYS_shmat as u64;
                 let range = if is_segment { region.range.clone() } else { pages(result as u64, args[1]) };
-                if self.forget_copies(&range) {
-                    Box::pin(self.end_log_for_files(SHORT_OF_ROOM)).await;
+                if let Some(reason) = self.forget_copies(&range) {
+                    Box::pin(self.end_log_for_files(reason)).await;
                 }
                 let descriptor = (!is_segment && args[3] as i32 & libc::MAP_ANONYMOUS == 0).then_some(args[4] as i32);
                 match self.outcome_of_map(tid, region, range.clone(), descriptor).await {
