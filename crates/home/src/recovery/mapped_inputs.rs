@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use roam_net::blob::{Blob, Place};
 use roam_os::maps::Region;
 use roam_os::task::Task;
-use roam_os::{maps, private_mounts};
+use roam_os::{maps, private_mounts, writers};
 use roam_protocol::image::{Audience, Backing, FileId, Image};
 use rustix::fs::AtFlags;
 use rustix::fs::inotify::WatchFlags;
@@ -43,8 +43,10 @@ pub struct MappedInput {
     takes_stores: bool,
     has_stores: bool,
     copy: Option<OwedBytes>,
-    /// Stores change its times just as another's `write` does, but raise no event.
+    /// Own stores change its times just as another's changes do. But those raise an event, or have a writer that is still there.
     writes: Option<Arc<Tripwire>>,
+    /// How many open files could write to it at the rewinding.
+    writers: Option<i32>,
     /// Of one of its mappings, as /proc shows them.
     range: Range<u64>,
     inode: u64,
@@ -118,8 +120,8 @@ impl MappedInput {
         let (_, version) = file_at(process, &region.range)?;
         let (name, range, inode) = (PathBuf::from(&region.name), region.range.clone(), region.inode);
         let (identity, stamp) = (version.identity, Some(version.stamp()));
-        let (bytes, takes_stores, has_stores, copy, writes) = Default::default();
-        Ok(Self { name, identity, stamp, bytes, takes_stores, has_stores, copy, writes, range, inode })
+        let (bytes, takes_stores, has_stores, copy, writes, writers) = Default::default();
+        Ok(Self { name, identity, stamp, bytes, takes_stores, has_stores, copy, writes, writers, range, inode })
     }
 
     /// For one that may have changed. `None` if it is no longer mapped.
@@ -146,7 +148,9 @@ impl MappedInput {
     async fn owe(&mut self, process: &Task, files: &Files, may_read: bool) -> Option<()> {
         let file = Mapped::of_input(&files.servers, &File::from(self.find(process)?.0)).ok()?;
         if self.takes_stores {
-            let adding = files.inotify.add(Client::Tripwires, (&file.place, &file.server), WatchFlags::MODIFY);
+            self.writers = self.writers.or(writers::count(file.place.as_fd()).ok());
+            let events = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
+            let adding = files.inotify.add(Client::Tripwires, (&file.place, &file.server), events);
             self.writes = file.server.unless_stalled(0, adding).await.ok().and_then(|it| files.inotify.tripwire(it));
         }
         let is_named = self.bytes.is_some();
@@ -160,11 +164,15 @@ impl MappedInput {
         (is_named || self.stamp == Some(stamp)).then_some(())
     }
 
+    fn has_no_new_writer(&self, place: &OwnedFd) -> bool {
+        // In this order, so that one who leaves in between is not missed.
+        writers::count(place.as_fd()).ok() <= self.writers && self.writes.as_ref().is_some_and(|it| !it.is_tripped())
+    }
+
     /// `None` if it is no longer mapped.
     async fn is_intact(&mut self, process: &Task, files: &Files) -> Option<bool> {
         let (place, now) = self.find(process)?;
-        if self.stamp == Some(now.stamp()) || self.has_stores && self.writes.as_ref().is_some_and(|it| !it.is_tripped())
-        {
+        if self.stamp == Some(now.stamp()) || self.has_stores && self.has_no_new_writer(&place) {
             return Some(true);
         }
         let (Some(id), Ok(file)) = (self.bytes, Mapped::of_input(&files.servers, &File::from(place))) else {
