@@ -23,10 +23,9 @@ The old length is wrong in turn once the second run has read a clock or found a 
 So an exact form of it would save the test programs and hardly any real one. It was not built.
 
 ## What is left
-- **A file that appears** (`rewound-file-appears`). The rule would owe its absence too. But `rewound-stored-file-grows` and `rewound-append-hides-write` demand that a second run acts on a flag that the first had missed before it opened its mark, which no native run does.
-  Any program that looks for a stop file between two inputs would die of it as well.
+- **[A file that appears](bugs/rewound-file-appears.md)** is owed as missing only once its thread has gone on.
 - **[The times of a folder](bugs/rewound-folder-times.md).**
-- **Another's store** (`rewound-other-store`) cannot be told from the process's own at home, or in a file too large to copy.
+- **[An earlier holder's store](bugs/rewound-earlier-holder.md)** cannot be told from the process's own at home, or in a file too large to copy.
 - **A mapped file is owed until it is unmapped** (`rewound-stored-file-written`), since nothing says when the second run has loaded all again.
 
 ## Cost
@@ -51,6 +50,6 @@ But the two cases are no reason to leave `rewound-file-appears` open, since a se
 | `rewound-stored-file-grows` | `OWH.gte` | `due` is made once the mark is open again | passed its one run |
 | `rewound-append-hides-write` | `OWH.gDte` | `start` and `go` stay, and `due` is made after the rewinding | passed its one run, and fails at 8b984cf8 with the wrong bytes |
 
-Programs that look for a stop file remain a reason. That is a choice of a rare wrong result over a commoner death.
+Programs that look for a stop file were then the only reason, and [the miss has since been made owed](bugs/rewound-file-appears.md).
 
 **The exception for waits was wider than its reason.** The code did not check that a question was still being repeated, so [asking twice](bugs/rewound-asked-twice.md) was owed less than asking once. It has since been deleted.

@@ -8,4 +8,4 @@
 
 **Fix.** By [the rule for rewound processes](../cause-rewound-answers.md) it may go on asking, but ends at its next effect unless the file has come back.
 
-**Test.** `tests/cases/rewound-other-answer`. Left are [rewound-file-appears](rewound-file-appears.md) and [rewound-other-store](rewound-other-store.md).
+**Test.** `tests/cases/rewound-other-answer`.

@@ -51,6 +51,8 @@ int main(int count, char **words) {
         switch (*step) {
         case '.': dprintf(1, "%d\n", getpid()), await("start", NULL), await("start", NULL); break;
         case 'g': await("go", NULL); break;
+        // No answer about /proc is owed, so another thread may have an effect meanwhile.
+        case 'B': await("/proc/self/cwd/go", NULL); break;
         case 'G': await("go", "input"); break;
         case 'e': bad = open("mark", O_RDONLY) < 0, await("end", NULL); break;
         case 'o': input = open("input", O_RDONLY); break;
