@@ -53,3 +53,6 @@ But the two cases are no reason to leave `rewound-file-appears` open, since a se
 Programs that look for a stop file were then the only reason, and [the miss has since been made owed](bugs/rewound-file-appears.md).
 
 **The exception for waits was wider than its reason.** The code did not check that a question was still being repeated, so [asking twice](bugs/rewound-asked-twice.md) was owed less than asking once. It has since been deleted.
+
+**Giving the old answers again** was weighed once more, and not built. A program that compares a heartbeat file's time with the clock would get an old time beside a new clock, and take a live writer for dead.
+That is a wrong result with no witness, in exchange for a death. So the deaths above remain until a host can hold a rewound process's clocks back.
