@@ -18,6 +18,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [fatal-signals-wait-for-the-tracer](../cause-fatal-signals-wait-for-the-tracer.md) | A fatal signal waits for the tracer |
 | [guard-regions](../cause-guard-regions.md) | Guard regions kept every threaded process at home |
 | [held-vfork-orphan](../cause-held-vfork-orphan.md) | A vfork child stayed held after its parent's death |
+| [hung-program](hung-program.md) | Keepers and runners waited for the disk with roam's own program |
 | [inner-flags](../cause-inner-flags.md) | An inner `roam run` dropped its flags |
 | [large-calls-copied-whole](../cause-large-calls-copied-whole.md) | A runner copied large calls in one go, and was silent meanwhile |
 | [late-timer-signals](../cause-late-timer-signals.md) | CPU timers and the time that home's kernel lacks |

@@ -26,4 +26,4 @@ A few changes of thread for each file that is opened, one for each piece that is
 `stalled-log` fails on the code before this fix. The rest was only read: each fetch still has a file of its own, a piece is written and hashed under one lock and only if it is the next,
 so a write that outlives its fetch cannot reach a file that has been checked; and counting, making room and allocating keep their order on the one thread.
 
-`tests/cases/hung-program-on-host` shows what is still open: a runner that waits for a page of roam's program falls silent, and its guest ends by SIGPWR.
+A runner could also wait for a page of roam's program. [That is mended](hung-program.md).

@@ -16,6 +16,4 @@ If a link has a block, the cache first follows it with `RESOLVE_CACHED`. If that
 
 ## Cost, and what is left
 A `statx` for each link that the cache meets. A link with a block gets no lease until something has followed it to its end at home, nor if it leads to a server.
-The keeper can still wait for a page of roam's own program. Locking that in the daemon would cure it, at the price of the whole program in each desktop's memory. That was not tried.
-
-`tests/cases/hung-program-at-home` shows what is still open: a job stands still while its keeper waits for a page of roam's program.
+The keeper could also wait for a page of roam's own program. [That is mended](hung-program.md).

@@ -31,12 +31,14 @@ impl Process {
         let field = |name: &str| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
         let number = |name: &str, position: usize| field(name)?.split_whitespace().nth(position)?.parse::<u64>().ok();
         let words = fs::read(format!("/proc/{machine_pid}/cmdline")).ok()?;
+        // A daemon maps its program a second time, to lock it.
+        let program_kib = if words.ends_with(b"daemon\0") { number("VmLck:", 0).unwrap_or(0) } else { 0 };
         Some(Process {
             pid: number("NSpid:", 1)? as i32,
             machine_pid,
             name: field("Name:")?.into(),
             command_line: String::from_utf8_lossy(&words).replace('\0', " ").trim_end().into(),
-            resident_bytes: number("VmRSS:", 0).unwrap_or(0) * 1024,
+            resident_bytes: number("VmRSS:", 0).unwrap_or(0).saturating_sub(program_kib) * 1024,
         })
     }
 }

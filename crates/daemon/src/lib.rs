@@ -35,6 +35,7 @@ mod ports;
 mod pre_auth;
 mod preflight;
 mod quotas;
+mod residence;
 mod revoking;
 mod rolls;
 mod roster;
@@ -215,6 +216,7 @@ async fn serve(flags: Settings, settings: Settings, inherited: Vec<OwnedFd>) -> 
     spawn_local(daemon.clone().keep_charter());
     spawn_local(daemon.clone().follow_address());
     spawn_local(daemon.clone().keep_awake());
+    spawn_local(daemon.clone().keep_program_in_memory());
     spawn_local(daemon.clone().serve(listeners));
     systemd::say_ready();
     tokio::select! {

@@ -23,6 +23,7 @@ pub mod overcommit;
 pub mod path_calls;
 pub mod private_mounts;
 pub mod procfs;
+pub mod program;
 #[cfg(feature = "puppet")]
 pub mod puppet;
 pub mod room;
