@@ -19,7 +19,7 @@ Each of these fixes ends in a return home, which copies all the memory whether i
 A log is ended by a return only if home has room, and otherwise by a later image. An `mmap` that fails with EBADF or EACCES has unmapped nothing, and needs no return. Other failures of `MAP_FIXED`, and ENOMEM, still do.
 
 ## Fix of the exec
-The runner puts the exec off until the children that other threads are starting have exec'd or ended, and lets no further one begin. A child that takes more than 2 s may be waiting for that very exec, so the process then comes home as before (`needed-home-too-small`).
+The runner puts the exec off until the children that other threads are starting have exec'd or ended, and lets no further one begin. A child that takes more than 2 s may be waiting for that very exec, so the process then comes home, [unless it would not fit](exec-beside-slow-spawn.md).
 
 ## Test
 `tests/cases/needless-return-kills`.

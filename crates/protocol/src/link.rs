@@ -403,6 +403,9 @@ pub enum Request {
     MayProtect(std::ops::Range<u64>, i32),
 }
 
+/// Why an exec needs home.
+pub const BESIDE_SPAWN: &str = "would take the memory of a child that another thread is starting";
+
 /// The untouched memory that a call may fill from a descriptor, and so add to the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EmptyBuffer {
@@ -428,7 +431,7 @@ pub enum Outcome {
         tid: Pid,
         epoch: Option<Epoch>,
     },
-    /// Answers a `GoHome` for `marshal::NO_ROOM`: the process would not fit home, so its host has to try the call after all.
+    /// Answers a `GoHome` for `marshal::NO_ROOM` or [`BESIDE_SPAWN`]: the process would not fit home, so its host has to try the call after all.
     TooLargeForHome,
 }
 

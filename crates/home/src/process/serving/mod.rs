@@ -29,7 +29,7 @@ use roam_image::memory::pages;
 use roam_image::script::is_error;
 use roam_os::maps::{self, Index};
 use roam_os::tracee::gone;
-use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
+use roam_protocol::link::{BESIDE_SPAWN, Call, Order, Outcome, Request, Signal};
 use roam_protocol::marshal::{MAX_SIZE, NO_ROOM, Packet};
 use roam_protocol::{Pid, ranges};
 use roam_stub::code;
@@ -101,7 +101,8 @@ impl Process {
         let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();
         match call.request {
             Request::GoHome { reason, .. }
-                if reason.ends_with(NO_ROOM) && !self.placing.could_fit_home(fills_bytes) =>
+                if [NO_ROOM, BESIDE_SPAWN].iter().any(|end| reason.ends_with(end))
+                    && !self.placing.could_fit_home(fills_bytes) =>
             {
                 self.send_reply(tid, call.sequence, Outcome::TooLargeForHome, Vec::new())
             }

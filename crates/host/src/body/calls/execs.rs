@@ -7,10 +7,10 @@ use roam_image::signal_stack::{self, DISABLED, EMPTY};
 use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::link::Request;
+use roam_protocol::link::{BESIDE_SPAWN, Request};
 use roam_protocol::marshal::Packet;
 
-use super::{Outstanding, Then};
+use super::{Outstanding, Then, refusal};
 use crate::body::{Body, Thread};
 
 fn is_birth(call: &Outstanding) -> bool {
@@ -19,6 +19,8 @@ fn is_birth(call: &Outstanding) -> bool {
 
 /// How long an exec waits for the children that other threads are starting. One that takes longer may be waiting for that exec.
 const SPAWN_PATIENCE_NS: u64 = 2_000_000_000;
+/// The same for a process that would not fit home, and so has no other way.
+const LAST_SPAWN_PATIENCE_NS: u64 = 60_000_000_000;
 
 impl Body {
     fn is_beside_birth(&self, tid: Pid) -> bool {
@@ -29,9 +31,10 @@ impl Body {
     /// Whether this thread's exec has to wait for a child that is being started. That spares the process a return home.
     pub(super) fn exec_awaits_births(&mut self, tid: Pid) -> bool {
         let now_ns = monotonic_ns();
+        let patience_ns = if self.is_too_large_for_home { LAST_SPAWN_PATIENCE_NS } else { SPAWN_PATIENCE_NS };
         self.is_own_thread(tid)
             && self.threads.len() > 1
-            && now_ns < *self.exec_due_ns.get_or_insert(now_ns + SPAWN_PATIENCE_NS)
+            && now_ns < *self.exec_due_ns.get_or_insert(now_ns + patience_ns)
             && self.is_beside_birth(tid)
     }
 
@@ -84,8 +87,11 @@ impl Body {
             self.exec_due_ns = None;
         }
         if self.threads.len() > 1 && self.is_own_thread(tid) {
-            if self.is_beside_birth(tid) {
-                return self.refuse(tid, nr, "would take the memory of a child that another thread is starting");
+            if self.is_beside_birth(tid) && self.is_too_large_for_home {
+                return self.refuse(tid, nr, "has waited in vain for a child that another thread is starting");
+            } else if self.is_beside_birth(tid) {
+                let request = Request::GoHome { reason: refusal(nr, BESIDE_SPAWN), is_call: true, buffer: None };
+                return self.ask(tid, request, Then::AwaitBirths);
             }
             self.park_all().await?;
             self.execing = Some(tid);

@@ -87,7 +87,8 @@ impl Outstanding {
     /// Whether it stands for a call of the program's, which the thread makes again if this is withdrawn.
     fn is_call(&self) -> bool {
         match &self.then {
-            Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..) => false,
+            Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing => false,
+            Then::Carry(..) | Then::AwaitBirths => false,
             Then::Semaphore(operation) => operation.is_call(),
             _ => true,
         }
@@ -106,7 +107,7 @@ impl Outstanding {
             | Then::Clone(_) => true,
             Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) | Then::Exec(_) => false,
             Then::Exit | Then::ReturnFromSignal | Then::TakeSignals | Then::Carry(..) | Then::AnsweredEarly => false,
-            Then::Semaphore(_) => false,
+            Then::Semaphore(_) | Then::AwaitBirths => false,
         }
     }
 }
@@ -117,6 +118,8 @@ pub(super) enum Then {
     Nothing,
     /// The same, unless home has no room for the process. This call is then carried, although the host has little room either.
     Carry(u64, [u64; 6]),
+    /// The same for an exec, which then waits longer for the children that other threads are starting.
+    AwaitBirths,
     /// The call has no outputs.
     Result,
     Unpack(Receipt),
@@ -511,6 +514,10 @@ impl Body {
                 self.is_too_large_for_home = true;
                 let Some((packet, receipt)) = self.try_packing(tid, nr, args, true)? else { return Ok(()) };
                 return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt));
+            }
+            (Then::AwaitBirths, Outcome::TooLargeForHome) => {
+                self.is_too_large_for_home = true;
+                None
             }
             (Then::Exec(stack), _) => {
                 self.thread(tid)?.told_signal_stack = Some(stack);
