@@ -25,6 +25,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [lease-for-writers](../cause-lease-for-writers.md) | The look for writers took a lease |
 | [limits-of-two-kernels](../cause-limits-of-two-kernels.md) | A guest's memory is under its host's kernel, and its limits under home's |
 | [lost-children-wait](../cause-lost-children-wait.md) | A lost process waited for a core on which to end |
+| [moved-in-populate](moved-in-populate.md) | A move or a pause inside `MAP_POPULATE` killed a large guest |
 | [news-while-catching-up](../cause-news-while-catching-up.md) | A process that was catching up acted on files newer than its signal |
 | [opens-seen-from-outside](../cause-opens-seen-from-outside.md) | A deferred open could be seen from outside the job |
 | [orphans-of-vfork](../cause-orphans-of-vfork.md) | An orphan of `vfork` has no body of its own |

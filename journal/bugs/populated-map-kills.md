@@ -13,7 +13,7 @@ The body populates its copy when the deputy's `mmap` has been answered, in steps
 
 Considered and left: to have the deputy make the `mprotect`. It lacks the anonymous parts of a range, and a withdrawn call would leave it changed.
 
-What remains: a guest still comes home if a move or a wait for room cuts short a copy of over 4 MB, if the `mprotect` is to fail or is of shared memory, or if it also makes pages writable where home's limits may differ. One that does not fit then dies, as in `needed-home-too-small`.
+What remains: a guest still comes home if the `mprotect` is to fail or is of shared memory, or if it also makes pages writable where home's limits may differ. One that does not fit then dies, as in `needed-home-too-small`.
 
 ## Cost
 Such an `mmap` is never deferred. Such an `mprotect` takes a trip to the keeper, which reads the deputy's `smaps`.
@@ -21,4 +21,4 @@ Such an `mmap` is never deferred. Such an `mprotect` takes a trip to the keeper,
 ## Test
 `tests/cases/populated-map-kills`, and `populated-map-replayed` for a large copy and a replay.
 
-`tests/cases/moved-in-populate` shows what is still open: a move between hosts ends such a guest.
+A copy that is cut short [needs no return either](moved-in-populate.md), except under `--recover`.

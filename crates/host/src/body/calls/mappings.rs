@@ -133,7 +133,10 @@ impl Body {
                 args[3] |= libc::MAP_POPULATE as u64;
             }
             let (result, is_cut_short) = self.map_in_steps(tid, args).await?;
-            if is_cut_short {
+            // A replay would not be cut short, and so would not make the call twice.
+            if is_cut_short && !self.log.is_on() {
+                return self.cancel_map(tid, &mapping).await.map(|()| None);
+            } else if is_cut_short {
                 return self.map_at_home(tid, &mapping, may_ask, "could not copy all of a file on its host").await;
             } else if !is_error(result) {
                 return Ok(Some(result));

@@ -65,7 +65,7 @@ impl Body {
         }
         self.park(tid).await?;
         // Without a result, the call is made again when the thread goes on, here or elsewhere.
-        if let Some(result) = self.populate(tid, address, len).await? {
+        if let Some(result) = self.populate(tid, address, len, false).await? {
             let tracee = self.tracee(tid)?;
             tracee.set_registers(tracee.registers()?.after_call(result))?;
         }
@@ -94,8 +94,10 @@ impl Body {
             args[3] &= !(MAP_POPULATE as u64);
         }
         let result = Script::one(&self.tracee(tid)?, SYS_mmap, &args).await?;
-        let is_cut_short =
-            is_filled_in_steps && !is_error(result) && self.populate(tid, result as u64, args[1]).await?.is_none();
+        let is_copy = args[3] as i32 & libc::MAP_ANONYMOUS == 0;
+        let is_cut_short = is_filled_in_steps
+            && !is_error(result)
+            && self.populate(tid, result as u64, args[1], is_copy).await?.is_none();
         Ok((result, is_cut_short))
     }
 
@@ -115,12 +117,14 @@ impl Body {
         Ok((bytes > 0).then_some(EmptyBuffer { nr, descriptor: args[0], bytes }))
     }
 
-    /// Returns what `madvise` would, or `None` if the body first has to wait for room, or is to leave.
-    async fn populate(&mut self, tid: Pid, address: u64, len: u64) -> anyhow::Result<Option<i64>> {
+    /// Returns what `madvise` would, or `None` if the body first has to wait for room, or is to leave. A move waits for the
+    /// copy of a file, unless the body is paused, since that would have to begin again.
+    async fn populate(&mut self, tid: Pid, address: u64, len: u64, is_copy: bool) -> anyhow::Result<Option<i64>> {
         self.session.guests_changed.notify_one();
         let (tracee, mut done) = (self.tracee(tid)?, 0);
         while done < len {
-            if self.handle.is_waiting_for_room() || self.handle.has_step_of_move() {
+            let makes_way = self.handle.has_step_of_move() && (!is_copy || self.must_suspend());
+            if makes_way || self.handle.is_waiting_for_room() {
                 return Ok(None);
             } else if self.must_suspend() {
                 self.await_home(tokio::time::sleep(PAUSE_CHECK)).await?;
