@@ -9,6 +9,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | cause | what it was |
 |---|---|
 | [bare-sigcont](../cause-bare-sigcont.md) | What hidden masks had left |
+| [big-call-in-replay](big-call-in-replay.md) | A replay's large call overfilled its host |
 | [changes-without-events](../cause-changes-without-events.md) | Mapped files changed without an event |
 | [core-granted-twice](../cause-core-granted-twice.md) | A core stayed granted twice on a wide host |
 | [covered-waits](../cause-covered-waits.md) | `roam why --job` blamed waits that cost nothing |

@@ -18,9 +18,9 @@ like one that is too large for any host (`Body::may_carry`). That is decided bef
 On such a host the process comes home for the call, also for a read into a large buffer that would have returned little. The terms have a new field, so the protocol between a daemon and its runners has changed.
 
 ## What is left
-Several jobs that make such calls at the same moment count on the same free memory. A replay carries a call that was carried the first time, whatever its own host has free.
+Several jobs that make such calls at the same moment count on the same free memory.
 
 ## Attacks
 The case fails at `a224000`. A `writev` or `readv` of 200 MB in a hundred pieces goes home too. A guest that is larger than its home was now killed there, for calls that used to work. [That is mended](big-call-small-home.md).
 
-`tests/cases/big-call-in-replay` shows what is still open: a small host's kernel kills such a replay, which is then made again at home.
+A replay on a small host [is mended](big-call-in-replay.md).

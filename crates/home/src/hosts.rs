@@ -318,7 +318,8 @@ impl Listener {
     fn on_report(&self, epoch: Epoch, report: Report) {
         if let Some((record, body)) = self.live_guest(epoch) {
             body.note_report(report);
-            record.peak_bytes.update(|peak| peak.max(report.resident_bytes));
+            let bytes = report.resident_bytes.saturating_add(record.carried_bytes.take());
+            record.peak_bytes.update(|peak| peak.max(bytes));
             self.job.sample(&record);
         }
     }

@@ -107,7 +107,8 @@ enum Stage {
 impl Start {
     /// A replay needs the most memory that the process has had since its image.
     fn replay_bytes(&self, record: &Record) -> u64 {
-        self.peak_bytes.max(record.peak_bytes.get()).max(record.resident_bytes())
+        let latest_bytes = record.resident_bytes().saturating_add(record.carried_bytes.get());
+        self.peak_bytes.max(record.peak_bytes.get()).max(latest_bytes)
     }
 }
 

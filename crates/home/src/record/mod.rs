@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
+use roam_abi::filter::LARGE_READ_BYTES;
 use roam_os::clock::{self, Cpu};
 use roam_os::locked::Locked;
 use roam_os::procfs::{self, Stat};
@@ -62,6 +63,8 @@ pub struct Record {
     pub used_away: Locked<Usage>,
     /// The most memory that its bodies have reported since its latest image.
     pub peak_bytes: Locked<u64>,
+    /// The most data of one call or reply since its body's last report. A replay's runner has that beside the body.
+    pub carried_bytes: Locked<u64>,
     /// Where the pages of its latest image are, if hosts keep them.
     pub stored: Locked<Weak<StoredPages>>,
     pub children: Locked<Children>,
@@ -218,6 +221,7 @@ impl Record {
             facts,
             used_away,
             peak_bytes,
+            carried_bytes: Locked::default(),
             stored: Locked::default(),
             children,
             tally,
@@ -227,6 +231,13 @@ impl Record {
             sampler,
             invocation,
             slow_arguments,
+        }
+    }
+
+    /// Smaller ones fit in any host's slack.
+    pub fn note_carried(&self, bytes: u64) {
+        if bytes > LARGE_READ_BYTES {
+            self.carried_bytes.update(|most| most.max(bytes));
         }
     }
 

@@ -54,6 +54,9 @@ impl Process {
                 return Ok(());
             }
         }
+        if let Request::Packet(packet) = &call.request {
+            self.record.note_carried(packet.input_bytes());
+        }
         self.review_deputys_niceness(&call);
         self.check_owed_inputs(&call.request).await?;
         let (tid, is_held) = (call.tid, self.record.is_held_here());
@@ -336,6 +339,9 @@ impl Process {
         signals.iter_mut().for_each(|signal| signal.info = self.with_time_away(signal.info));
         self.check_copies();
         self.review_deferral();
+        if let Outcome::Done { outputs, .. } = &outcome {
+            self.record.note_carried(outputs.size() as u64);
+        }
         self.order(Order::Reply { tid, sequence, outcome, signals });
     }
 
