@@ -43,6 +43,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rings-read-unseen](../cause-rings-read-unseen.md) | Which of a ring's reads of `/proc/PID/stat` are amended |
 | [roams-own-children](../cause-roams-own-children.md) | Tasks that only roam has made could be noticed |
 | [seams](../cause-seams.md) | Seams between mappings, and an `mremap` that failed |
+| [shuffled-return-kills](shuffled-return-kills.md) | Returns for `--shuffle` or for another process overfilled home |
 | [signal-storm-away](../cause-signal-storm-away.md) | A guest could get on under fast signals only by coming home |
 | [silence-taken-for-death](../cause-silence-taken-for-death.md) | An outage of home's was taken for the death of every host |
 | [silent-keeper-in-ps](../cause-silent-keeper-in-ps.md) | `roam ps` dropped a job whose keeper did not answer |

@@ -17,7 +17,5 @@ A user's order reserves its room in the same way, and waits for the daemon to co
 ## Cost
 One exchange with the daemon, for a process of over 16 MB. The last sixteenth of home is not used for such a return.
 
-## What is left
-Returns that end a replay, that `--shuffle` orders or that another process forces still do not ask.
-
-`tests/cases/shuffled-return-kills` shows what is still open: a return that `--shuffle` orders overfills home.
+## Other orders
+Those of `--shuffle` and of another process [ask too](shuffled-return-kills.md).

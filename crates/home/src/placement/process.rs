@@ -126,7 +126,8 @@ impl Placing {
 
     /// Whether home has granted the memory for its return. If not, and it asks again, the policy makes room.
     pub async fn may_return(&self) -> bool {
-        self.await_verdict(Scheduler::may_return).await
+        let is_overdue = self.record.facts.borrow().due_at_home.is_some_and(|due| due <= Instant::now().into_std());
+        self.await_verdict(Scheduler::may_return).await || is_overdue
     }
 
     /// The same if it can go on where it is.
@@ -134,15 +135,10 @@ impl Placing {
         self.await_verdict(Scheduler::may_return_at_will).await
     }
 
-    /// The same for a return that has been ordered. One that another process needs cannot be refused.
+    /// The same for a return that has been ordered. If another process needs it, a refusal is followed by a recall.
     pub async fn may_obey_return(&self, order: &MoveOrder) -> bool {
-        match () {
-            () if self.is_policys(order) => self.may_return().await,
-            () if [MoveOrder::BY_USER, MoveOrder::FOR_SHUTDOWN].contains(&&*order.reason) => {
-                self.await_verdict(Scheduler::may_return_as_told).await
-            }
-            () => true,
-        }
+        self.await_verdict(if self.is_policys(order) { Scheduler::may_return } else { Scheduler::may_return_as_told })
+            .await
     }
 
     /// Whether so much could not be at home even if nothing else were.

@@ -154,6 +154,8 @@ pub struct Facts {
     pub last_recall: Option<String>,
     /// Why another process needs it at home until its next exec.
     pub needed_at_home: Option<String>,
+    /// When it stops waiting for room there. The process that waits for it may be the one that has that memory.
+    pub due_at_home: Option<Instant>,
     /// Its opens at home since its last exec that no host could have answered.
     pub opens_for_home: u64,
     /// The signals that it has waited for with `sigtimedwait` since its last exec.
@@ -185,7 +187,7 @@ impl Facts {
         self.lists_threads = false;
         (self.why, self.pinned, self.needed_at_home, self.recalls, self.last_recall) = Default::default();
         (self.awaited_signals, self.aimed_signals) = (0, 0);
-        self.wants_no_zombies = false;
+        (self.wants_no_zombies, self.due_at_home) = (false, None);
         self.opens_for_home = 0;
     }
 

@@ -11,7 +11,7 @@ use roam_protocol::listing::MoveRow;
 use roam_protocol::views::View;
 use roam_stub::layout::{MAX_THREADS, deputy_bytes};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::process::Process;
 use crate::process::moving::Recall;
@@ -19,6 +19,8 @@ use crate::record::{Mail, MoveOrder, Record};
 use crate::trace::views::{self, ProcFile};
 
 const ARRIVAL_LOOK: Duration = Duration::from_millis(100);
+/// In this time home's guests have left, or gone to the disk.
+const TIME_FOR_ROOM: Duration = Duration::from_secs(30);
 pub const REACHED: &str = "it has its memory read or written by another process";
 
 type Answer = oneshot::Receiver<Result<MoveRow, String>>;
@@ -46,6 +48,7 @@ fn reached_by(holder: Pid, descriptor: i32) -> Option<Pid> {
 /// Ties a process to its home until its next exec. If it is not there, this orders its return.
 fn summon(record: &Record, reason: &str) -> Option<Answer> {
     record.facts.borrow_mut().needed_at_home = Some(reason.to_owned());
+    record.facts.borrow_mut().due_at_home.get_or_insert_with(|| Instant::now().into_std() + TIME_FOR_ROOM);
     (!is_here(record)).then(|| {
         let (asker, answer) = oneshot::channel();
         record.post(Mail::Move(MoveOrder { to: Ok(None), reason: reason.to_owned(), asker: Some(asker) }));
