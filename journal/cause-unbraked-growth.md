@@ -65,7 +65,7 @@ So a fault costs up to 1 µs more, a switch between processes up to 3 µs, and a
 Jobs with `--on` or `--shuffle`, and manual homes, hold nothing at home and have no brake there.
 
 ## What is left
-- Memory that the kernel fills inside a call is not braked, since a signal could cut the call short: reads of less than 16 MB, `mlock`, `MADV_POPULATE_WRITE`, and files in tmpfs.
+- Memory that the kernel fills inside a call is not braked, since a signal could cut the call short: reads of less than 16 MB, and writes to a tmpfs. Large calls [are granted beforehand](bugs/filled-inside-call.md).
 - Each job has its own allowance, so three that grow at once beside late keepers can still fill their home.
 - A process loses the brake when it runs a set-uid program, and a kernel without BPF or perf events has none. Samples then do what they did before.
 - The rules that make samples frequent (`HASTE_FOR_RESERVATIONS`, `OVERDRAWN_TICK`, `LOOKS_PER_FILL`) were kept for those gaps.

@@ -4,7 +4,7 @@ Models saw these while testing other things. None has a case.
 
 | lead | seen |
 |---|---|
-| Ten workers of 600 MB on a home of 1 GB: one was killed, and the job had not ended after 27 s | once at 8b984cf8, and once near f497a882 |
+| Ten workers of 600 MB on a home of 1 GB: one was killed, and the job had not ended after 27 s | once at 8b984cf8, and once near f497a882. Not in 12 later runs of forked Python workers, with one or three hosts, that grew at once or in small steps |
 | Eight unrelated jobs with `--on` stood silent together for 8 s | once in three tries |
 | A replay of `pthread_cancel/1-2` differed at `rt_sigaction` | once |
 | `mlock03` stalled in `popen` for over 10 s while runners were being killed | once, and not in 560 more jobs |

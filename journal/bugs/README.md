@@ -17,6 +17,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [debt-by-the-clock](../cause-debt-by-the-clock.md) | A held process's debt ran out by the clock |
 | [delayed-interrupts](../cause-delayed-interrupts.md) | A delayed SIGINT was overtaken through shared memory |
 | [fatal-signals-wait-for-the-tracer](../cause-fatal-signals-wait-for-the-tracer.md) | A fatal signal waits for the tracer |
+| [filled-inside-call](filled-inside-call.md) | `fallocate`, `mlock` and `MADV_POPULATE_WRITE` filled home |
 | [guard-regions](../cause-guard-regions.md) | Guard regions kept every threaded process at home |
 | [held-vfork-orphan](../cause-held-vfork-orphan.md) | A vfork child stayed held after its parent's death |
 | [hung-program](hung-program.md) | Keepers and runners waited for the disk with roam's own program |

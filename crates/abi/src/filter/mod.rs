@@ -49,7 +49,7 @@ pub const STRICT_STOP: u16 = OWN_STOP + 1;
 
 /// The keeper grants allocations of this size at home. Smaller ones get no huge page, and so fill slowly enough for samples.
 pub const LARGE_ALLOCATION_BYTES: u64 = 2 << 20;
-/// The same for reads, which no hold interrupts. Smaller ones fit into home's last memory.
+/// The same for reads and other calls that fill memory, which no hold interrupts. Smaller ones fit into home's last memory.
 pub const LARGE_READ_BYTES: u64 = 16 << 20;
 
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
@@ -135,6 +135,10 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,
             _ => waiting.clone(),
         });
+        let if_filling = |length| {
+            let unless_stubs = Decision::called_from(stub.clone(), by_row.clone(), TRACE);
+            Decision::at_least(length, LARGE_READ_BYTES, unless_stubs, by_row.clone())
+        };
         let decision = match nr {
             _ if nr == __NR_getrusage || nr == __NR_clock_gettime => {
                 asks_own_usage(nr, ALLOW, if nr == __NR_getrusage { TRACE } else { by_row })
@@ -174,10 +178,10 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             }
             // A filter cannot tell by how much the heap grows.
             _ if nr == __NR_brk => Decision::at_least(0, 1, TRACE, by_row),
-            _ if nr == __NR_read || nr == __NR_pread64 => {
-                let unless_stubs = Decision::called_from(stub.clone(), by_row.clone(), TRACE);
-                Decision::at_least(2, LARGE_READ_BYTES, unless_stubs, by_row)
-            }
+            _ if nr == __NR_read || nr == __NR_pread64 => if_filling(2),
+            _ if nr == __NR_fallocate => if_filling(3),
+            _ if nr == __NR_mlock || nr == __NR_mlock2 => if_filling(1),
+            _ if nr == __NR_madvise => Decision::when(is!(2: MADV_POPULATE_WRITE), if_filling(1), by_row.clone()),
             _ if nr == __NR_rt_sigaction => {
                 Decision::when(is!(0: SIGCHLD), Decision::when(null(1, "no new action"), ALLOW, TRACE), by_row)
             }
@@ -201,6 +205,17 @@ const SETS_MODES: Test =
 pub fn sets_terminal_modes(nr: u64, args: &[u64; 6]) -> bool {
     const IOCTL: Rule<bool> = cases! { SETS_MODES => Rule::Always(true), else Rule::Always(false) };
     nr as u32 == __NR_ioctl && *IOCTL.decide(args)
+}
+
+/// The start and the length of the memory whose pages the call is to make present.
+pub fn populated_range(nr: u64, &[start, len, how, ..]: &[u64; 6]) -> Option<(u64, u64)> {
+    let populates = match nr as i64 {
+        libc::SYS_madvise => how as u32 == MADV_POPULATE_WRITE,
+        libc::SYS_mlock => true,
+        libc::SYS_mlock2 => how as u32 == 0,
+        _ => false,
+    };
+    populates.then_some((start, len))
 }
 
 /// Whether the call can cut a file to any length.

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -56,6 +56,11 @@ pub struct Version {
 pub struct Stamp {
     pub len: u64,
     modified: (i64, u32),
+}
+
+pub fn is_shared_memory(name: &Path) -> bool {
+    let name = name.as_os_str().as_encoded_bytes();
+    ["/dev/zero ", "/dev/shm/", "/memfd:", "/SYSV"].iter().any(|start| name.starts_with(start.as_bytes()))
 }
 
 impl Mapped {
@@ -116,10 +121,7 @@ impl Mapped {
 
     /// If it is shared memory, and so has no disk behind it: how much of it has no page yet.
     pub fn unfilled_memory_bytes(&self) -> Option<u64> {
-        let name = self.name();
-        let is_named = |start: &&str| name.as_os_str().as_encoded_bytes().starts_with(start.as_bytes());
-        ["/dev/zero ", "/dev/shm/", "/memfd:", "/SYSV"].iter().find(|start| is_named(start))?;
-        self.hole_bytes()
+        is_shared_memory(&self.name()).then(|| self.hole_bytes())?
     }
 
     /// Whether the first touch of a mapped page can take room that is short, as that of a hole does on a small tmpfs.

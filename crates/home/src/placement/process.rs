@@ -257,7 +257,8 @@ impl Placing {
         self.job.sample(&self.record);
         let outgrew_host = self.job.balancer.consult(|scheduler, _| scheduler.has_outgrown_host(self.record.pid));
         self.job.balancer.tell(|policy, now| policy.moved(now, self.record.pid, self.place(), arrival));
-        let shared_bytes = if self.record.is_away() { shared_bytes(self.record.pid.0, MUCH_SHARED_BYTES) } else { 0 };
+        let left_bytes = || shared_bytes(self.record.pid.0, MUCH_SHARED_BYTES) + self.record.untouched_file_bytes();
+        let shared_bytes = if self.record.is_away() { left_bytes() } else { 0 };
         self.job.balancer.consult(|policy, _| policy.leaves_at_home(self.record.pid, shared_bytes));
         // An exec on the way to the halt has held it for a move, and this was that move.
         self.release_unless_seeking();

@@ -4,6 +4,7 @@ mod accounts;
 mod arguments;
 mod broadcast;
 mod children;
+pub mod memory_files;
 mod sample;
 mod table;
 pub mod timeline;

@@ -16,6 +16,8 @@ const TRIPS_PER_OPEN: u64 = 5;
 #[derive(Default)]
 pub(super) struct Sampler {
     pub cpu_ns_at_home: Locked<u64>,
+    /// Descriptors: see `memory_files`.
+    pub memory_files: Locked<Vec<i32>>,
     last_at_home: Locked<Option<Sample>>,
     /// Its reads and writes and their bytes as the kernel had counted them, after so many calls by its deputy.
     kernel_io: Locked<Option<(u64, [u64; 3])>>,
@@ -69,7 +71,7 @@ impl Record {
             cpu,
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
             faults: stat.as_ref().map_or(0, Stat::minor_faults).saturating_add(away.minor_faults),
-            resident_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
+            resident_bytes: stat.as_ref().map_or(0, Stat::resident_bytes) + self.untouched_file_bytes(),
             runnable: if is_job_stopped { 0 } else { runnable },
             io_calls,
             io_bytes,

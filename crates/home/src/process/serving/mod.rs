@@ -71,7 +71,7 @@ impl Process {
         let call = self.consider_portals(call);
         let call = self.consider_access(call).await;
         let Some(call) = self.yield_to_ctrl_c(call)? else { return Ok(()) };
-        let call = self.consider_shared_read(call);
+        let call = self.consider_shared_filling(call);
         let copies_view = match &call.request {
             Request::Packet(packet) => {
                 self.check_copy(tid, packet.nr(), packet.args()).and_then(|()| self.check_pins(packet))

@@ -7,7 +7,7 @@ use std::ops::Range;
 use roam_abi::cpu::{PAGE, Registers, USER_END};
 use roam_abi::filter::{self, LARGE_ALLOCATION_BYTES, LARGE_READ_BYTES};
 use roam_os::maps::{self, Index, Region};
-use roam_os::procfs::Stat;
+use roam_os::procfs::{self, Stat};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, EmptyBuffer, Request};
@@ -16,6 +16,7 @@ use roam_protocol::ranges::{self, Ranges};
 use crate::files::Files;
 use crate::process::Process;
 use crate::process::at_exit::AtExit;
+use crate::record::memory_files::MemoryFile;
 use crate::trace::transfer::Transfer;
 
 /// A thread's stack is 8 MB as a rule, and is hardly touched.
@@ -60,39 +61,71 @@ impl Process {
         self.placing.allocates(bytes)
     }
 
-    /// Whether the call that the thread is entering is a read for which home has no room. No hold would interrupt that, so the
+    /// Whether the call that the thread is entering fills memory for which home has no room. No hold would interrupt that, so the
     /// thread has to step back, and asks again when it is released.
-    pub(super) fn is_held_before_read(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> io::Result<bool> {
+    pub(super) fn is_held_before_filling(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> io::Result<bool> {
         let thread = self.threads.at(tid)?;
+        if self.role.is_deputy() || thread.resumed.is_some() {
+            return Ok(false);
+        }
+        let (tracee, has_native_call) = (thread.tracee.clone(), thread.has_native_call);
         let is_read = matches!(nr as i64, libc::SYS_read | libc::SYS_pread64) || filter::is_vectored_read(nr);
+        let bytes = match filter::populated_range(nr, &args) {
+            _ if nr == libc::SYS_fallocate as u64 => self.allocated_in_file(&tracee, args),
+            _ if has_native_call => 0,
+            Some((start, len)) => self.populated_bytes(&tracee, nr, start, len),
+            None if is_read => {
+                new_bytes(&self.job.files, &tracee, &filled_by(Transfer::new(&tracee, nr, args)), |_| true)
+            }
+            None => 0,
+        };
         // One that has come home for this call was given room then.
-        if !is_read || self.role.is_deputy() || thread.resumed.is_some() || thread.has_native_call {
-            return Ok(false);
-        }
-        let filled = filled_by(Transfer::new(&thread.tracee, nr, args));
-        if ranges::bytes(&filled) < LARGE_READ_BYTES {
-            return Ok(false);
-        }
-        let bytes = new_bytes(&self.job.files, &thread.tracee, &filled, |_| true);
-        Ok(bytes >= LARGE_READ_BYTES && !self.placing.may_fill(bytes))
+        Ok(!has_native_call && bytes >= LARGE_READ_BYTES && !self.placing.may_fill(bytes))
     }
 
-    /// A body's shared memory is at home. So a read that fills much of that brings the process home, and waits for room there.
-    pub fn consider_shared_read(&self, call: Call) -> Call {
+    /// What `mlock` or `MADV_POPULATE_WRITE` would add to home. One that is bound to fail need not wait.
+    fn populated_bytes(&self, thread: &Tracee, nr: u64, start: u64, len: u64) -> u64 {
+        let may_lock = || procfs::limits(thread.tid(), [libc::RLIMIT_MEMLOCK]).is_ok_and(|[limit]| len <= limit.soft);
+        let is_allowed = || nr == libc::SYS_madvise as u64 || self.job.spec.uid == 0 || may_lock();
+        if len < LARGE_READ_BYTES || start >= USER_END || !is_allowed() {
+            return 0;
+        }
+        let range = start..start + len.min(USER_END - start);
+        new_bytes(&self.job.files, thread, &[range], |region| region.protection & libc::PROT_WRITE != 0)
+    }
+
+    /// What an `fallocate` would add to home. If that is much, the file counts as the process's memory from now on.
+    fn allocated_in_file(&self, thread: &Tracee, [descriptor, mode, offset, len, ..]: [u64; 6]) -> u64 {
+        let is_allocation = len >= LARGE_READ_BYTES && mode as i32 & !libc::FALLOC_FL_KEEP_SIZE == 0;
+        let file = is_allocation.then(|| MemoryFile::behind(thread.tid(), descriptor as i32)).flatten();
+        let bytes = file.map_or(0, |file| len.min(file.len.max(offset.saturating_add(len)).saturating_sub(file.bytes)));
+        // No wait would help, and a tmpfs refuses at once what is larger than itself.
+        if bytes < LARGE_READ_BYTES || self.placing.exceeds_home(bytes) {
+            return 0;
+        }
+        self.record.note_memory_file(descriptor as i32);
+        bytes
+    }
+
+    /// A body's shared memory is at home. So a call that fills much of that brings the process home, and waits for room there.
+    pub fn consider_shared_filling(&self, call: Call) -> Call {
         let Request::Packet(packet) = &call.request else { return call };
         let (nr, args) = (packet.nr(), *packet.args());
-        let is_large = matches!(nr as i64, libc::SYS_read | libc::SYS_pread64) && args[2] >= LARGE_READ_BYTES;
-        let Some(thread) = self.threads.get(&call.tid).filter(|_| is_large && !self.job.balancer.is_directed) else {
-            return call;
+        let Some(thread) = self.threads.get(&call.tid).filter(|_| !self.job.balancer.is_directed) else { return call };
+        let (bytes, reason) = match nr as i64 {
+            libc::SYS_read | libc::SYS_pread64 if args[2] >= LARGE_READ_BYTES => {
+                let filled = filled_by(Transfer::new(&thread.tracee, nr, args));
+                let bytes = new_bytes(&self.job.files, &thread.tracee, &filled, |region| region.shared);
+                (bytes, "it reads much into shared memory")
+            }
+            libc::SYS_fallocate => (self.allocated_in_file(&thread.tracee, args), "it allocates much shared memory"),
+            _ => return call,
         };
-        let filled = filled_by(Transfer::new(&thread.tracee, nr, args));
-        let bytes = new_bytes(&self.job.files, &thread.tracee, &filled, |region| region.shared);
         if bytes < LARGE_READ_BYTES {
             return call;
         }
-        let (reason, buffer) =
-            ("it reads much into shared memory".to_owned(), EmptyBuffer { nr, descriptor: args[0], bytes });
-        Call { request: Request::GoHome { reason, is_call: true, buffer: Some(buffer) }, ..call }
+        let buffer = Some(EmptyBuffer { nr, descriptor: args[0], bytes });
+        Call { request: Request::GoHome { reason: reason.to_owned(), is_call: true, buffer }, ..call }
     }
 }
 
@@ -112,6 +145,9 @@ fn filled_by(read: Transfer) -> Ranges {
 
 /// The memory that stores to these addresses would add to home. The pages of a file that has a disk can be written back.
 fn new_bytes(files: &Files, thread: &Tracee, filled: &[Range<u64>], counts: fn(&Region) -> bool) -> u64 {
+    if ranges::bytes(filled) < LARGE_READ_BYTES {
+        return 0;
+    }
     let Ok(regions) = Index::open(thread.tid()) else { return 0 };
     // Shared memory may have been filled by another process, or be mapped twice.
     let mut unfilled = HashMap::new();

@@ -26,7 +26,7 @@ const WATCHED: &[(Calls, Purpose, Exit)] = {
     &[
         // The call may not be made now, or at all. These come first, since nothing must be noted of such a call.
         (Chosen,                                             YieldToFatalSignal, Exit::No),
-        (Chosen,                                             HoldBeforeRead,     Exit::No),
+        (Chosen,                                             HoldBeforeFilling,  Exit::No),
         (Chosen,                                             KeepClosedFile,     Exit::No),
         (These(&[SYS_mremap]),                               CloseSeams,         Exit::No),
         (Chosen,                                             HideMask,           Exit::IfOwed),
@@ -95,7 +95,7 @@ enum Exit {
 #[derive(Clone, Copy)]
 enum Purpose {
     YieldToFatalSignal,
-    HoldBeforeRead,
+    HoldBeforeFilling,
     KeepClosedFile,
     CloseSeams,
     HideMask,
@@ -186,7 +186,7 @@ impl Process {
         let when = |is_so, then| Ok(if is_so { then } else { Then::NextRow });
         match purpose {
             Purpose::YieldToFatalSignal => return when(self.parks_to_die(tid, nr, call)?, Then::Done),
-            Purpose::HoldBeforeRead => return when(self.is_held_before_read(tid, nr, args)?, Then::StepBack),
+            Purpose::HoldBeforeFilling => return when(self.is_held_before_filling(tid, nr, args)?, Then::StepBack),
             Purpose::KeepClosedFile => return when(!self.may_close(tid, nr, &args).await, Then::StepBack),
             Purpose::CloseSeams => return when(Box::pin(self.before_remap(tid, *call)).await?, Then::Done),
             Purpose::HideMask => return when(self.answer_mask_call(tid, *call).await?, Then::Proceed),

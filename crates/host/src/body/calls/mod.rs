@@ -24,6 +24,7 @@ use super::log::Log;
 use std::ops::Range;
 
 use anyhow::bail;
+use roam_abi::filter::populated_range;
 use roam_abi::table::{self, Duty, Route};
 use roam_abi::{queues, waits};
 use roam_faults::Bug;
@@ -190,6 +191,10 @@ impl Body {
             Route::Body => return self.allow(tid),
             Route::Deputy(_) if is_repeat => return self.forward(tid, nr, args, Then::Unpack),
             Route::Deputy(_) => return self.answer_or_forward(tid, notice).await,
+            Route::Home(reason) if populated_range(nr, &args).is_some() => {
+                let (reason, buffer) = (refusal(nr, reason), self.empty_buffer(tid, nr, &args)?);
+                return self.ask(tid, Request::GoHome { reason, is_call: true, buffer }, Then::Nothing);
+            }
             Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
             Route::Runner(duty) => duty,
         };

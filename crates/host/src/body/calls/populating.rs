@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use libc::{MAP_NONBLOCK, MAP_POPULATE, SYS_madvise, SYS_mmap};
 use roam_abi::cpu::{PAGE, USER_END, words_of};
-use roam_abi::filter::is_vectored_read;
+use roam_abi::filter::{is_vectored_read, populated_range};
 use roam_abi::shape::Arg;
 use roam_abi::table;
 use roam_image::memory::pages;
@@ -104,7 +104,7 @@ impl Body {
     /// What a call such as `read` may fill, which home must have room for if it is made there.
     pub fn empty_buffer(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<Option<EmptyBuffer>> {
         let (tracee, mut bytes) = (self.tracee(tid)?, 0);
-        let buffers = outputs(&tracee, nr, args);
+        let buffers = populated_range(nr, args).map_or_else(|| outputs(&tracee, nr, args), |range| vec![range]);
         if buffers.iter().map(|(_, len)| *len).fold(0, u64::saturating_add) <= STEP_BYTES {
             return Ok(None);
         }

@@ -1,0 +1,25 @@
+# `fallocate`, `mlock` and `MADV_POPULATE_WRITE` filled home
+
+Found by a model that read [what the brake leaves](../cause-unbraked-growth.md#what-is-left).
+
+## How it showed
+Three workers each allocated 500 MB of a memfd on a home of 1 GB, beside an idle host. The kernel killed the whole job.
+
+## Cause
+Linux fills that memory inside one call, which no hold interrupts and no brake sees. And a file's pages count as no process's, so they looked like another program's, for which nobody waits.
+
+## Fix
+At home the filter shows these calls from 16 MB on. They then have to fit in full, as a large read does (`is_held_before_filling`). A guest's `fallocate` of shared memory and its `mlock` come home, and wait for room there.
+A file that a process has allocated counts as its memory while that descriptor is open (`home/src/record/memory_files.rs`). A call that is bound to fail does not wait.
+
+## Test
+`tests/cases/filled-inside-call` and `populated-inside-call`.
+
+## Cost
+A stop for each such call, and a move home for a guest that allocates 16 MB or more in a memfd or in `/dev/shm`.
+
+## What is left
+Small reads and writes to a tmpfs fill memory a little at a time, and a stop at each would slow every program (`tests/cases/written-fills-home`). `mlockall` and other tmpfs mounts are not followed either.
+
+`tests/cases/shared-reads-fill-home` was not attempted beyond a design. Its three guests have to take turns for whole mappings, though each read is small and fits. To grant each read would leave
+all three two thirds filled and waiting. To grant a mapping at its first read would hold back programs that never fill theirs, and a job with `--on` has no rule that ends such a wait.
