@@ -10,10 +10,11 @@ Linux fills that memory inside one call, which no hold interrupts and no brake s
 
 ## Fix
 At home the filter shows these calls from 16 MB on. They then have to fit in full, as a large read does (`is_held_before_filling`). A guest's `fallocate` of shared memory and its `mlock` come home, and wait for room there.
-A file that a process has allocated counts as its memory while that descriptor is open (`home/src/record/memory_files.rs`). A call that is bound to fail does not wait.
+A file that a process has allocated counts as its memory while that descriptor is open (`home/src/record/memory_files.rs`). A call that is bound to fail does not wait,
+and a guest that could never fit home makes its `fallocate` or its read from where it is.
 
 ## Test
-`tests/cases/filled-inside-call` and `populated-inside-call`.
+`tests/cases/filled-inside-call`, `populated-inside-call` and `large-guest-allocates`.
 
 ## Cost
 A stop for each such call, and a move home for a guest that allocates 16 MB or more in a memfd or in `/dev/shm`.

@@ -121,7 +121,8 @@ impl Process {
             libc::SYS_fallocate => (self.allocated_in_file(&thread.tracee, args), "it allocates much shared memory"),
             _ => return call,
         };
-        if bytes < LARGE_READ_BYTES {
+        // One that is too large for home would end there, though what it fills may well fit.
+        if bytes < LARGE_READ_BYTES || !self.placing.could_fit_home(0) {
             return call;
         }
         let buffer = Some(EmptyBuffer { nr, descriptor: args[0], bytes });
