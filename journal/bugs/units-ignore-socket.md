@@ -9,7 +9,8 @@ The units run `roam drain --shutdown` with no `$ROAM_SOCKET`. It finds no daemon
 Commands knew only the default path and the variable.
 
 ## Fix
-Without the variable, a command takes the `socket` of the default file of settings, if that exists. The rest of the file may be wrong, as it is after a refused reload.
+Without the variable, a command that finds no daemon at the default path takes the `socket` of the default file of settings, if that exists. The rest of the file may be wrong, as it is after a refused reload.
+The first draft read the file first, and so hung with its disk (`hung-identity-spreads`).
 The unit for a suspend runs if `/run/roam` exists, which any runner makes.
 
 ## Test

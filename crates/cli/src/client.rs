@@ -92,14 +92,22 @@ pub fn nodes_within(patience: Duration) -> Result<Vec<NodeRow>> {
     answer.recv_timeout(patience).ok().with_context(silence)?
 }
 
-fn socket_path() -> PathBuf {
-    std::env::var_os("ROAM_SOCKET").map_or_else(roam_daemon::socket_in_use, PathBuf::from)
+/// Returns the path too. The settings come last, since their disk may hang, and no daemon may have taken them up.
+fn try_to_connect() -> (io::Result<UnixStream>, PathBuf) {
+    let attempt = |path: PathBuf| (UnixStream::connect(&path), path);
+    if let Some(path) = std::env::var_os("ROAM_SOCKET") {
+        return attempt(path.into());
+    }
+    let usual = attempt(roam_daemon::DEFAULT_SOCKET.into());
+    let named = usual.0.is_err().then(roam_daemon::named_socket).flatten();
+    named.filter(|path| path.exists()).map_or(usual, attempt)
 }
 
 fn connect() -> Result<UnixStream> {
-    let (path, start) = (socket_path(), Instant::now());
+    let start = Instant::now();
     loop {
-        match UnixStream::connect(&path) {
+        let (outcome, path) = try_to_connect();
+        match outcome {
             Ok(socket) => return Ok(socket),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused && start.elapsed() < RESTART_PATIENCE => {
                 std::thread::sleep(Duration::from_millis(20));

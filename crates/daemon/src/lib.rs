@@ -67,7 +67,7 @@ use roam_net::identity::Identity;
 use roam_net::version::Protocol;
 use roam_protocol::NodeId;
 use roam_protocol::local::NodeSpec;
-pub use settings::{Settings, socket_in_use};
+pub use settings::{DEFAULT_SOCKET, Settings, named_socket};
 pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, keeper_of, waived_by};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};

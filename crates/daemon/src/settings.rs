@@ -1,10 +1,10 @@
 //! The daemon's settings: each is a key of `roam.toml` and a flag of `roam daemon`.
 
-use roam_protocol::local::RecoverySpec;
+use roam_protocol::local::{MOST_CPUS, RecoverySpec};
 use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -19,7 +19,7 @@ use crate::trouble::BadSetting;
 use crate::written::{CpuFeatures, Listening, Size};
 
 const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
-const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
+pub const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
 const METRICS_PORT: u16 = 7627;
 
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
@@ -191,6 +191,9 @@ impl Settings {
         ensure!(!self.address().is_some_and(is_of_many), "`address` must be one of this machine's own");
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
+        ensure!(self.slots.is_none_or(|slots| slots <= MOST_CPUS), "`slots` must be {MOST_CPUS} at most");
+        let is_own = self.guests_cgroup().components().any(|part| matches!(part, Component::Normal(_)));
+        ensure!(is_own, "`guests_cgroup` must name a cgroup for the guests alone, like \"guests\"");
         for (key, size) in [("memory", self.memory), ("reserve", self.reserve)] {
             let bytes = size.map_or(0, |size| size.0);
             ensure!(bytes == 0 || bytes >= 1 << 20, "`{key}` is only {bytes} bytes; give it a unit, like \"4G\"");
@@ -311,11 +314,10 @@ impl Settings {
     }
 }
 
-/// For a command. The file may name one that no daemon has taken up, and its other lines may be wrong.
-pub fn socket_in_use() -> PathBuf {
-    let text = std::fs::read_to_string(DEFAULT_FILE).unwrap_or_default();
-    let named = text.lines().find_map(|line| toml::from_str::<Settings>(line).ok()?.socket);
-    named.filter(|path| path.exists()).unwrap_or_else(|| DEFAULT_SOCKET.into())
+/// The `socket` of the default file, whose other lines may be wrong.
+pub fn named_socket() -> Option<PathBuf> {
+    let text = std::fs::read_to_string(DEFAULT_FILE).ok()?;
+    text.lines().find_map(|line| toml::from_str::<Settings>(line).ok()?.socket)
 }
 
 /// Keepers and runners get these paths, and work in another directory.

@@ -25,6 +25,8 @@ fn a_bad_setting_is_named() {
         ("reserve = 1G", "`reserve = 1G`"),
         ("reserve = \"900T\"", "`reserve` leaves guests none"),
         ("slots = 0", "`slots` must be 1 or more"),
+        ("slots = 4294967295", "`slots` must be 8192 at most"),
+        ("guests_cgroup = \"/\"", "`guests_cgroup` must name a cgroup for the guests alone"),
         ("reserve_cores = 9999", "`reserve_cores` leaves guests none"),
         ("hours = [\"nights\"]", "'nights' is not a period like"),
         ("yield_to = \"cat\"", "expected one of `load`, `keyboard`, `login`"),
