@@ -7,4 +7,6 @@ that the other threads still had under that number. The threads' positions were 
 
 **Cause,** by reading. A runner takes all threads of a process to share their descriptors. `handle_kinship` stops the cache for a `clone` that breaks this, and `unshare` pins, but `close_range` does neither.
 
-**Open.** `tests/programs/regressions/unshared-table-reads-other-file.c` shows it.
+**Fix.** That flag pins the process until its next `exec`, as `unshare` does. The cost is that such a process stays at home.
+
+**Test.** `tests/programs/regressions/unshared-table-reads-other-file.c`.

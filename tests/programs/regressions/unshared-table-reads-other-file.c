@@ -1,5 +1,4 @@
-// Expected to fail.
-// Known issue (data, rare): On a host, a thread that has taken its own descriptors by `CLOSE_RANGE_UNSHARE` reads the file that another thread has under the same number.
+// A thread that has taken descriptors of its own by CLOSE_RANGE_UNSHARE reads its own file, though another has the same number.
 // $ roam run --on n1
 #include "../check.h"
 

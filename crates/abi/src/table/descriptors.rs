@@ -55,7 +55,10 @@ calls! {
     326 copy_file_range => deputy(&[Fd, OFFSET, Fd, OFFSET, Int, Int]),
 
     3 close => deputy(&[Fd]),
-    436 close_range => deputy(&[Int, Int, Int]),
+    436 close_range => cases! {
+        has!(2: libc::CLOSE_RANGE_UNSHARE) => pin("gives a thread descriptors of its own"),
+        else deputy(&[Int, Int, Int]),
+    },
     32 dup => deputy(&[Fd]),
     33 dup2 => deputy(&[Fd, Fd]),
     292 dup3 => deputy(&[Fd, Fd, Int]),

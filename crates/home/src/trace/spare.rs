@@ -81,8 +81,6 @@ async fn end(thread: &Tracee) -> io::Result<()> {
 /// Whether the process would notice its own spare thread by this call.
 pub fn shows_own(packet: &Packet) -> bool {
     match packet.nr() as i64 {
-        // The thread would keep the old descriptors open.
-        libc::SYS_close_range => packet.args()[2] as u32 & libc::CLOSE_RANGE_UNSHARE != 0,
         // The folder of threads has a link for each, by which sandboxes count them.
         libc::SYS_stat | libc::SYS_lstat | libc::SYS_newfstatat | libc::SYS_statx => {
             let path = packet.inputs().split(|byte| *byte == 0).next().unwrap_or_default();
