@@ -32,5 +32,5 @@ pub fn run(config: Option<PathBuf>, json: bool) -> Result<ExitCode> {
 pub fn try_confinement() -> Result<()> {
     rustix::process::setsid()?;
     let (_keepers_end, ties) = roam_os::confine::ties()?;
-    Ok(roam_os::confine::confine(&Default::default(), ties)?)
+    Ok(roam_os::confine::confine(&Default::default(), ties, roam_os::confine::groups::map_own)?)
 }

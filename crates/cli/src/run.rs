@@ -23,6 +23,7 @@ use crate::listings;
 pub const ROAM_FAILED: u8 = 125;
 const CANNOT_EXECUTE: u8 = 126;
 const NOT_FOUND: u8 = 127;
+const TEMPORARY_FOLDER: &str = "TMPDIR";
 const CONFINE: Protection =
     Protection { setting: "confine", variable: "ROAM_CONFINE", at_start: "ROAM_JOB_CONFINE", waiver: "--no-confine" };
 const HOSTS: Protection =
@@ -161,7 +162,12 @@ impl Run {
                     program.envs(env::var_os(variable).map(|value| (at_start, value)));
                 }
                 let what = if confine.writable.is_empty() { "entering the job" } else { "confining the job" };
-                roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties).context(what)
+                let had_temporary_folder = !confine.writable.is_empty() && has_temporary_folder();
+                roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties, ask_for_groups).context(what)?;
+                if had_temporary_folder && !has_temporary_folder() {
+                    program.env(TEMPORARY_FOLDER, "/tmp");
+                }
+                Ok(())
             }
             // Under `hidepid` only the daemon can tell.
             Reply::InJob { options, waived } => self.stay_in_job(&waived, || Ok(options)),
@@ -292,6 +298,14 @@ pub fn restore_preload(program: &mut Command) -> &mut Command {
         Some(libraries) => program.env(PRELOAD.0, libraries).env_remove(PRELOAD.1),
         None => program,
     }
+}
+
+fn ask_for_groups(_: rustix::process::Gid) -> std::io::Result<()> {
+    Client::ask(Request::MapGroups).and_then(|mut client| client.reply()).map(drop).map_err(std::io::Error::other)
+}
+
+fn has_temporary_folder() -> bool {
+    env::var_os(TEMPORARY_FOLDER).is_some_and(|folder| rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok())
 }
 
 fn ask_to_run(command: &str, options: &mut RunOptions) -> Result<Reply> {

@@ -87,7 +87,12 @@ impl Daemon {
         // A command says nothing more, so this ends when it has gone.
         let gone = reader.recv::<()>(0);
         let _turn = match request {
-            Request::Run { .. } | Request::Move(..) | Request::Drain(_) | Request::Vacate | Request::Resume => None,
+            Request::Run { .. }
+            | Request::MapGroups
+            | Request::Move(..)
+            | Request::Drain(_)
+            | Request::Vacate
+            | Request::Resume => None,
             Request::Events { follow: true } => {
                 return tokio::select! {
                     ended = self.follow_events(caller, &claim, &mut writer) => ended,
@@ -110,6 +115,9 @@ impl Daemon {
             Request::Overview { everyone, first } => Ok(Reply::Overview(self.overview(caller, everyone, first).await)),
             Request::Timeline(job) => self.timeline(caller, job).await.map(Reply::Timeline),
             Request::Run { command, options } => self.run(caller, &claim, command, options).await,
+            Request::MapGroups => roam_os::confine::groups::map_all(caller.pid, caller.uid)
+                .map(|()| Reply::Done)
+                .map_err(|error| format!("giving it its groups: {error}")),
             Request::Processes => Ok(self.processes(caller).await),
             Request::Jobs | Request::Wait(_) => {
                 Ok(Reply::Jobs(self.jobs(Some(caller.uid)).await.into_iter().map(|job| caller.view_job(job)).collect()))

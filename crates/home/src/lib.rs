@@ -178,12 +178,18 @@ async fn tell_of_seen_losses(job: Arc<Job>) {
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
-pub fn enter_job(shows_baseline: bool, shows_cpus: bool, confinement: &Confinement, ties: OwnedFd) -> io::Result<()> {
+pub fn enter_job(
+    shows_baseline: bool,
+    shows_cpus: bool,
+    confinement: &Confinement,
+    ties: OwnedFd,
+    map_groups: fn(rustix::process::Gid) -> io::Result<()>,
+) -> io::Result<()> {
     if shows_cpus {
         roam_os::seccomp::wear(&roam_abi::filter::cpu_count())?;
     }
     if !confinement.writable.is_empty() {
-        roam_os::confine::confine(confinement, ties)?;
+        roam_os::confine::confine(confinement, ties, map_groups)?;
         roam_os::seccomp::wear(&roam_abi::filter::confined())?;
     }
     if trace::fuse::is_mounted_writable(std::process::id() as i32) {

@@ -168,6 +168,8 @@ pub enum Request {
         command: String,
         options: RunOptions,
     },
+    /// The sender has just made a user namespace, in which only root can give it more than one of its groups.
+    MapGroups,
     Processes,
     Jobs,
     Move(Pid, Destination),

@@ -9,6 +9,7 @@ mod cursor;
 mod descriptors;
 mod escapes;
 mod foreground;
+pub mod groups;
 mod landlock;
 pub mod links;
 mod pipe;
@@ -28,7 +29,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, OFlags};
 use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
-use rustix::process::{getegid, geteuid, pivot_root};
+use rustix::process::{Gid, getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
 pub use self::foreground::Turn;
@@ -94,8 +95,8 @@ struct Part {
 }
 
 /// For a process with one thread. The keeper has the other end of `ties`, as [`Relays`], and has sealed the
-/// [`shared_input_pipes`].
-pub fn confine(confinement: &Confinement, ties: OwnedFd) -> io::Result<()> {
+/// [`shared_input_pipes`]. `map_groups` gets the process's own group, once the new namespace needs its [`groups`].
+pub fn confine(confinement: &Confinement, ties: OwnedFd, map_groups: fn(Gid) -> io::Result<()>) -> io::Result<()> {
     let Confinement { writable, read_only, any_links } = confinement;
     // Each comes after those above it.
     let folders = &Vec::from_iter(writable.iter().chain(read_only).cloned().collect::<BTreeSet<_>>());
@@ -112,7 +113,7 @@ pub fn confine(confinement: &Confinement, ties: OwnedFd) -> io::Result<()> {
         links::refuse_movable(writable)?;
     }
     let terminals = descriptors::relay_terminals(&inherited, &ties).map_err(step("making a terminal of its own"))?;
-    enter_namespaces().map_err(step("making a user namespace"))?;
+    enter_namespaces(map_groups).map_err(step("making a user namespace"))?;
     let open_read_only = |path: &Path| reopen(Part::copy(path, false)?.tree, OFlags::RDONLY);
     descriptors::protect_inputs(&inherited, |path| confinement.is_writable(path), open_read_only)?;
 
@@ -159,13 +160,13 @@ fn copied_folder() -> Option<&'static str> {
     geteuid().is_root().then_some("/etc")
 }
 
-fn enter_namespaces() -> io::Result<()> {
-    let (uid, gid) = (geteuid().as_raw(), getegid().as_raw());
+fn enter_namespaces(map_groups: fn(Gid) -> io::Result<()>) -> io::Result<()> {
+    let (uid, gid) = (geteuid().as_raw(), getegid());
     // SAFETY: the table of descriptors is not among what is unshared.
     unsafe { thread::unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS | UnshareFlags::NEWIPC) }?;
     fs::write("/proc/self/setgroups", "deny")?;
     fs::write("/proc/self/uid_map", format!("{uid} {uid} 1"))?;
-    fs::write("/proc/self/gid_map", format!("{gid} {gid} 1"))
+    map_groups(gid)
 }
 
 fn build_root(parts: &[Part], links: &[(&str, PathBuf)], folders: &[PathBuf]) -> io::Result<()> {

@@ -397,7 +397,7 @@ impl Relay<'_> {
     }
 }
 
-/// Reads the master once. Returns the flags that came with that, and whether the job has been given an answer.
+/// Returns the flags that came with the output, and whether the job has been given an answer.
 fn copy_output(
     master: BorrowedFd,
     outer: &OwnedFd,
@@ -405,14 +405,10 @@ fn copy_output(
     screen: &mut Screen,
     is_in_front: bool,
 ) -> io::Result<(u8, bool)> {
-    let mut packet = [0; 1 + INPUT_BYTES];
-    let count = match read(master, &mut packet) {
-        // Even with no output, the emulator's modes follow the job to and from the foreground.
-        Ok(0) | Err(Errno::AGAIN) => 1,
-        count => count?,
-    };
-    let Filtered { text, answers } = escapes.filter(&packet[1..count], tcgetwinsize(outer)?, is_in_front);
+    let (flags, output) = tty::read_master(master)?;
+    // Even with no output, the emulator's modes follow the job to and from the foreground.
+    let Filtered { text, answers } = escapes.filter(&output, tcgetwinsize(outer)?, is_in_front);
     screen.show(outer, &text)?;
     // A job that asks and never reads loses them.
-    Ok((packet[0], !answers.is_empty() && write(master, &answers).is_ok()))
+    Ok((flags, !answers.is_empty() && write(master, &answers).is_ok()))
 }

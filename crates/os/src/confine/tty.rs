@@ -176,3 +176,22 @@ unsafe fn ioctl<T>(terminal: impl AsFd, request: libc::Ioctl, mut value: T) -> i
     // SAFETY: the caller has seen to it that `value` is large enough.
     crate::check(unsafe { libc::ioctl(terminal.as_fd().as_raw_fd(), request, &raw mut value) }.into()).map(|_| value)
 }
+
+/// Returns the flags of the master's packets, and their output. That does not end between a return and its newline.
+pub fn read_master(master: BorrowedFd) -> io::Result<(u8, Vec<u8>)> {
+    const PACKET_BYTES: usize = 1 + 4096;
+    let (mut packet, mut flags, mut output) = ([0; PACKET_BYTES], 0, Vec::new());
+    // The kernel has queued the two together, and a read that finds nothing waits for one step of that queue.
+    for room in std::iter::once(PACKET_BYTES).chain([2; 16]) {
+        match rustix::io::read(master, &mut packet[..room]) {
+            Ok(0) | Err(Errno::AGAIN) => packet[0] = 0,
+            Err(_) if !output.is_empty() => break,
+            count => output.extend(&packet[1..count?]),
+        }
+        flags |= packet[0];
+        if output.last() != Some(&b'\r') {
+            break;
+        }
+    }
+    Ok((flags, output))
+}
