@@ -15,6 +15,6 @@ Found by a model following other testers' leads.
 | MKL 2026.3 | 1 | **3** | 1 | 3 |
 | BLIS 0.9.0 | 1 | 0 | **3** | 0 |
 
-So MKL gets 0 and BLIS -1 (`tests/cases/blis-thread-count-ignored`). MKL is too large for the tests, which check only its variable.
+So BLIS gets -1 (`tests/cases/blis-thread-count-ignored`). MKL got 0 until that [upset PyTorch](cpus-upset-pytorch.md), and now gets nothing.
 
 **What is left.** NumExpr 2.8.4 has no such value, and still gets a number (`tests/cases/numexpr-thread-count-ignored`). Without one, joblib would give each worker its share of all the CPUs.

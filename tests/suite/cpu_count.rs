@@ -75,7 +75,7 @@ print(*joblib.Parallel(2)([joblib.delayed(threads)()]))";
     assert_eq!(home.exec(&["roam", "run", "--cpus", "64", "python3", "-c", BLAS]).ok(), "1");
     assert_eq!(
         home.shell(
-            "OMP_NUM_THREADS=3 roam run --cpus 64 sh -c 'count_cpus; echo $NUMEXPR_NUM_THREADS $MKL_NUM_THREADS'"
+            "OMP_NUM_THREADS=3 roam run --cpus 64 sh -c 'count_cpus; echo $NUMEXPR_NUM_THREADS $OPENBLAS_NUM_THREADS $MKL_NUM_THREADS'"
         )
         .ok(),
         "64 64 3\n3 0"

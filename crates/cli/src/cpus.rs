@@ -7,11 +7,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const OPENMP: &str = "OMP_NUM_THREADS";
 /// The libraries that would start a thread for each CPU. Most obey the first, but joblib sets the others for its workers unless they
-/// are set. Some have a value that means "as the first", which a script may yet change.
-const THREAD_VARIABLES: [(&str, Option<i64>); 6] = [
+/// are set. Some have a value that means "as the first", which a script may yet change. MKL is left out, since PyTorch refuses
+/// that value of its variable.
+const THREAD_VARIABLES: [(&str, Option<i64>); 5] = [
     (OPENMP, None),
     ("OPENBLAS_NUM_THREADS", Some(0)),
-    ("MKL_NUM_THREADS", Some(0)),
     ("BLIS_NUM_THREADS", Some(-1)),
     ("NUMEXPR_NUM_THREADS", None),
     ("NUMBA_NUM_THREADS", None),
