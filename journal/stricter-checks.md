@@ -98,3 +98,10 @@ A model that wrote none of these changes read them.
 | `timer-behind-moves` | its strict form is the marked `timer-misses-moves` | |
 | the byte 0x9a | its strict form is the marked `no_character_asks_an_emulator_that_cannot_be_switched_to_utf8` | |
 | V12 of the outside judge | as b0c5a392 left it | as strict as it was meant to be. The rule always left out a body that is a replay, but knew one only by its last event. A replay that had sat out an earlier outage was taken for a whole process |
+
+Two more were wrong, and were changed after they had failed:
+
+| check | why it was wrong | now |
+|---|---|---|
+| U2 of the outside check | it wanted `OPENBLAS_NUM_THREADS=1`, [which was a bug](bugs/own-thread-count-ignored.md) | it wants 0. The suite asks OpenBLAS itself |
+| V2 of the outside judge, in seed 9102 | a host died in an outage, and its guests had been listed as recovering for over 10 s already | a listing counts until a `recovered` or `rejoined` ends it |

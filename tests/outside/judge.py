@@ -366,6 +366,8 @@ def a_loss_is_seen_in_time(r):
                 continue
             if r.run.recover:
                 is_shown = any(fault.start - 10 <= it.time <= deadline for it in process.events("recovering")) or process.nodes(fault.sure, deadline) - nodes
+                began, ended = (max((it.time for kind in kinds for it in process.events(kind) if it.time < fault.start), default=0) for kinds in (["recovering"], ["recovered", "rejoined"]))
+                is_shown = is_shown or began > ended  # it is listed so already, as in an outage
                 is_shown = is_shown or any(it.time <= deadline for it in process.events("lost")) or any(it.real <= deadline for it in process.said("exit")) or process.ended() <= deadline
                 r.check("V2", is_shown or r.struck("daemon", process.home, fault.start - 1, deadline) or any(it.real <= deadline for it in process.told("killing")), process, f"{nodes} died {r.when(fault.sure)}, and for 10 s nothing came of it")
             elif not parent or parent.habit == "leader" and parent.said("born")[-1].real < fault.start and not any(r.harms(node, process.home, fault.start - 10, deadline) for node in parent.nodes(fault.start - 10, deadline) - {process.home}):
