@@ -8,8 +8,10 @@
       ansible.builtin.copy: { src: "{{ package }}", dest: /var/cache/roam.deb, mode: "0644" }
       register: copied
     - name: Install it
-      ansible.builtin.command: dpkg --install --force-confold /var/cache/roam.deb
-      when: copied.changed
+      ansible.builtin.shell:
+        cmd: dpkg --install --force-confold roam.deb && rm -f roam.deb.* && touch roam.deb.{{ copied.checksum }}
+        chdir: /var/cache
+        creates: /var/cache/roam.deb.{{ copied.checksum }}
 
 - hosts: first
   become: true

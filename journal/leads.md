@@ -11,5 +11,5 @@ Models saw these while testing other things. None has a case.
 | `epoll_pwait01` got an event in place of EINTR under `--shuffle 2` | once |
 | `copy_file_range` gave a longer count than natively on XFS and Btrfs | under `--on` |
 | Accesses of 16 bytes to shared memory need not be atomic | by reading; none of 25,000 was torn |
-| `guests_cgroup = "/"` removes other empty cgroups; `address = "127.0.0.1"` isolates a node; a reload ends `roam events --follow`; moving `state` loses a running job's timeline | once each |
+| `address = "127.0.0.1"` isolates a node; moving `state` loses a running job's timeline | once each |
 | `/proc/PID/statm` shows too little for a child that is away | a guess |

@@ -1,21 +1,25 @@
 //! Printing the daemon's replies: tables for people, JSON for programs.
 
+use std::collections::HashSet;
+use std::convert::Infallible;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, bail};
 use jiff::tz::TimeZone;
+use roam_protocol::Pid;
 use roam_protocol::limits::LimitRow;
 use roam_protocol::listing::{
-    Event, GuestRow, JobRow, MoveRow, NodeRow, NodeState, ProcessRow, printable, quoted, seconds,
+    Event, EventKind, GuestRow, JobRow, MoveRow, NodeRow, NodeState, ProcessRow, printable, quoted, seconds,
 };
 use roam_protocol::local::{Reply, Request};
 use serde::Serialize;
 
-use crate::client::Client;
+use crate::client::{Client, DaemonAway};
+use crate::control::RETRY_PAUSE;
 use crate::table::{self, bytes, word};
 
 pub fn print(request: Request, json: bool) -> Result<()> {
-    let has_many_replies = matches!(request, Request::Events { follow: true } | Request::Losses);
+    let has_many_replies = matches!(request, Request::Losses);
     let mut client = Client::ask(request)?;
     let out = &mut BufWriter::new(io::stdout().lock());
     loop {
@@ -41,6 +45,31 @@ pub fn print(request: Request, json: bool) -> Result<()> {
         if is_last {
             return Ok(());
         }
+    }
+}
+
+/// It outlives the daemon. The next one begins with the losses on record, of which this has told.
+pub fn follow_events(json: bool) -> Result<()> {
+    let (out, mut told) = (&mut BufWriter::new(io::stdout().lock()), None);
+    loop {
+        let Err(error) = follow_one_daemon(out, json, &mut told);
+        if told.is_none() || !error.is::<DaemonAway>() {
+            return Err(error);
+        }
+        std::thread::sleep(RETRY_PAUSE);
+    }
+}
+
+/// `told` has the job and PID of each loss so far, once a daemon has answered.
+fn follow_one_daemon(out: &mut impl Write, json: bool, told: &mut Option<HashSet<(u64, Pid)>>) -> Result<Infallible> {
+    let (mut client, earlier) = (Client::ask(Request::Events { follow: true })?, told.clone().unwrap_or_default());
+    loop {
+        let Reply::Events(mut events) = client.reply()? else { bail!("the daemon answered out of turn") };
+        let loss = |event: &Event| (event.kind == EventKind::Lost).then_some((event.job, event.pid));
+        events.retain(|event| loss(event).is_none_or(|loss| !earlier.contains(&loss)));
+        told.get_or_insert_default().extend(events.iter().filter_map(loss));
+        if json { print_json(out, Reply::Events(events)) } else { print_text(out, Reply::Events(events)) }?;
+        out.flush()?;
     }
 }
 

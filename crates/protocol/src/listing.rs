@@ -244,6 +244,17 @@ pub fn quoted(word: impl AsRef<[u8]>) -> String {
     }
 }
 
+/// A command as bash has to be given it. Only the first word could pass for an assignment or a keyword.
+pub fn quoted_command<'a>(words: impl Iterator<Item = &'a [u8]>) -> String {
+    const KEYWORDS: &str = "case coproc do done elif else esac fi for function if in select then time until while";
+    let mut words = Vec::from_iter(words.map(quoted));
+    let is_misread = |word: &str| word.contains('=') || KEYWORDS.split(' ').any(|keyword| keyword == word);
+    if let Some(first) = words.first_mut().filter(|first| !first.ends_with('\'') && is_misread(first)) {
+        *first = format!("'{first}'");
+    }
+    words.join(" ")
+}
+
 pub fn seconds(count: f64) -> String {
     let whole = count as u64;
     match whole {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roam_os::procfs::{self, Arguments, Stat};
 use roam_os::task::Task;
 use roam_protocol::job_file::Invocation;
-use roam_protocol::listing::quoted;
+use roam_protocol::listing::quoted_command;
 
 use super::Record;
 
@@ -28,7 +28,7 @@ impl Record {
     pub fn note_invocation(&self) -> String {
         let (arguments, folder) = (Arguments::of(self.pid.0), Task::of(self.pid.0).and_then(|it| it.read_link("cwd")));
         *self.invocation.lock() = Invocation {
-            command: arguments.exact().map(|words| words.map(quoted).collect::<Vec<_>>().join(" ")),
+            command: arguments.exact().map(quoted_command),
             directory: folder.ok().and_then(|path| path.into_os_string().into_string().ok()),
         };
         arguments.listed()
