@@ -16,6 +16,6 @@ Since 49cf4ddc the keeper closes kept files on a disk that is short of room, and
 ## Fix
 `IN_DELETE_SELF` no longer stops the cache, and a large file on a disk that has run short stays open until it is deleted. `tests/cases/closed-input-not-replayed` tests the first.
 
-What remains: a job that takes a lease, unmounts or watches for opens still has its inputs past 64 MB kept by name, and a replay that needs one fails if it has been locked or renamed.
+A job that takes a lease, unmounts or watches for opens still has its inputs past 64 MB kept by name. A replay now opens such a file unless the kernel lists a lease on it: other locks do not mind an open. `tests/cases/input-beside-lease` tests both sides.
 
-`tests/cases/input-beside-lease` shows what is still open: a lease on another file costs the reader of a locked input its recovery.
+`tests/cases/renamed-input-beside-lease` shows what is still open: a name does not follow a rename.

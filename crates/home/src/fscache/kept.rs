@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use roam_os::disk::HeldFile;
 use roam_os::room::may_hold;
 use roam_os::task::{path_of, reopen};
-use roam_os::writers::inspect::has_had_locks;
+use roam_os::writers::inspect::has_lease;
 use roam_protocol::fscache::CacheLease;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create, sendfile};
 use rustix::process::{Resource, getrlimit};
@@ -176,7 +176,7 @@ impl Form {
         Ok(Self::Copy(Arc::new(copy.into())))
     }
 
-    /// Waits for the disk. To open a file by its name would break an `F_SETLEASE`, so one that may have such a lease is done without.
+    /// Waits for the disk. To open a file by its name would break an `F_SETLEASE`, so one that has such a lease is done without.
     pub fn open(self) -> Option<Arc<HeldFile>> {
         match self {
             Self::Open(file) | Self::Copy(file) => Some(file),
@@ -184,7 +184,7 @@ impl Form {
                 let place = rustix::fs::open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
                 let found = Inode::of(&place).ok()?;
                 let is_same = found.is_file() && (found.device, found.number) == (inode.device, inode.number);
-                (is_same && !has_had_locks(place.as_fd()).ok()?).then_some(())?;
+                (is_same && !has_lease(place.as_fd()).ok()?).then_some(())?;
                 Some(Arc::new(reopen(place, OFlags::RDONLY | OFlags::NONBLOCK).ok()?.into()))
             }
             Self::Lost => None,

@@ -9,7 +9,7 @@ use roam_abi::table::exact::FileSystem;
 use rustix::fs::StatxAttributes;
 use rustix::time::{ClockId, clock_getres};
 
-use super::counter::{Field, Last, Program, load, run};
+use super::counter::{Field, Last, Program, address, load, run};
 use crate::bpf::{self, CALL, EXIT, RAW_TRACEPOINT, op};
 use crate::task::cached_status;
 
@@ -20,6 +20,14 @@ const PRIVATE: Field = ("file", "private_data");
 pub fn has_had_locks(file: BorrowedFd) -> io::Result<bool> {
     static LOCKS: Program = LazyLock::new(|| load(&[INODE, ("inode", "i_flctx")], Last::Pointer));
     Ok(run(&LOCKS, file)? != 0)
+}
+
+/// Whether anybody holds a lease or a delegation on it.
+pub fn has_lease(file: BorrowedFd) -> io::Result<bool> {
+    static FIRST: Program =
+        LazyLock::new(|| load(&[INODE, ("inode", "i_flctx"), ("file_lock_context", "flc_lease")], Last::Counter));
+    // An empty list points to itself.
+    Ok(has_had_locks(file)? && run(&FIRST, file)? as u32 != address(&FIRST, file)? as u32)
 }
 
 /// Whether somebody is known to have it open, or mapped, for reading alone. `O_PATH` does not count.
