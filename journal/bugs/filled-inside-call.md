@@ -11,10 +11,12 @@ Linux fills that memory inside one call, which no hold interrupts and no brake s
 ## Fix
 At home the filter shows these calls from 16 MB on. They then have to fit in full, as a large read does (`is_held_before_filling`). A guest's `fallocate` of shared memory and its `mlock` come home, and wait for room there.
 A file that a process has allocated counts as its memory while that descriptor is open (`home/src/record/memory_files.rs`). A call that is bound to fail does not wait,
-and a guest that could never fit home makes its `fallocate` or its read from where it is.
+and a guest that could never fit home makes its `fallocate` or its read from where it is. So does one that turns out too large only on its way home for an `fallocate`: without that it died in 7 runs of 8 when it allocated just after it had grown, and with it in none of 11.
+The case waits until the size is known, since by reading a guest whose last report is within a few MB of home's room would still wait for that room.
+The link's thread leaves a large `fallocate` to the process's task. It does not do so for a large read into shared memory, which is judged only after a move, a hold or the like.
 
 ## Test
-`tests/cases/filled-inside-call`, `populated-inside-call` and `large-guest-allocates`.
+`tests/cases/filled-inside-call`, `populated-inside-call`, `guests-allocate` and `large-guest-allocates`.
 
 ## Cost
 A stop for each such call, and a move home for a guest that allocates 16 MB or more in a memfd or in `/dev/shm`.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roam_abi::filter::{Exposure, exposure};
+use roam_abi::filter::{Exposure, LARGE_READ_BYTES, exposure};
 use roam_abi::table;
 use roam_faults::Bug;
 use roam_net::channel::Outbox;
@@ -368,6 +368,7 @@ impl Loan {
             _ if spare::shows_own(packet) || spare::shows_any(packet) => true,
             // Only the task can read a time that lies in shared memory.
             _ if Slot::times_in_place(packet).next().is_some() => true,
+            libc::SYS_fallocate if packet.args()[3] >= LARGE_READ_BYTES => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ if affected == Affected::None => false,
             _ if self

@@ -25,7 +25,7 @@ use roam_stub::layout::MAX_THREADS;
 use tokio::time::Instant;
 
 pub use self::queues::Waits;
-use self::retries::Delay;
+use self::retries::{Delay, TooLarge};
 use self::transit::{Cause, Mode};
 pub use self::transit::{Recall, Transit};
 use crate::hosts;
@@ -41,6 +41,7 @@ use crate::trace::interrupted::Interrupted;
 const RECALL_RETRY: Duration = Duration::from_millis(100);
 /// A process that has to come home with no more memory than this is simply frozen: for a quarter of a second at 1 Gbit/s.
 const SHORT_RETURN_BYTES: u64 = 32 << 20;
+const OUTGROWN: &str = "it has outgrown the room that its home had for it";
 const TOO_MANY_THREADS: &str = "it has too many threads";
 
 impl Process {
@@ -223,6 +224,8 @@ impl Process {
         self.cover_stale_copies(false);
         let is_recall = matches!(cause, Cause::Recall(_));
         let is_hopeless = is_recall && outcome.as_ref().is_err_and(|failure| self.is_return_hopeless(failure));
+        let is_too_large =
+            outcome.as_ref().is_err_and(|failure| failure.is::<TooLarge>() || failure.to_string() == OUTGROWN);
         let outcome = outcome.map_err(|refusal| format!("{refusal:#}"));
         if let Ok(row) = &outcome {
             self.note_moved(row, cause.reason());
@@ -250,6 +253,11 @@ impl Process {
                 (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
             }
             (Cause::Image, _) => {}
+            // Its host had yet to report that size. The freeze has withdrawn the call, which is judged anew.
+            (Cause::Recall(Recall { reason, .. }), Err(refusal)) if is_too_large && reason == Recall::ALLOCATES => {
+                self.recall.take_if(|recall| recall.reason == reason);
+                self.refuse(Some(self.job.home().clone()), refusal, false);
+            }
             (Cause::Recall(Recall { reason, .. }), Err(refusal)) if is_hopeless => {
                 self.recall = None;
                 self.lose(format!("it had to come home, since {reason}, and could not: {refusal}"));

@@ -228,7 +228,7 @@ impl Process {
             if let Some(deputy) = self.role.deputy_mut() {
                 deputy.refused_bytes = bytes;
             }
-            bail!(Delay("it has outgrown the room that its home had for it".to_owned()));
+            bail!(Delay(super::OUTGROWN.to_owned()));
         }
         Ok(())
     }

@@ -106,6 +106,11 @@ impl Cause {
     }
 }
 
+impl Recall {
+    /// Such a call can be made from away too, but then does not wait for room.
+    pub const ALLOCATES: &str = "it allocates much shared memory";
+}
+
 impl Transit {
     pub fn new(
         epoch: Epoch,

@@ -16,6 +16,7 @@ use roam_protocol::ranges::{self, Ranges};
 use crate::files::Files;
 use crate::process::Process;
 use crate::process::at_exit::AtExit;
+use crate::process::moving::Recall;
 use crate::record::memory_files::MemoryFile;
 use crate::trace::transfer::Transfer;
 
@@ -118,7 +119,7 @@ impl Process {
                 let bytes = new_bytes(&self.job.files, &thread.tracee, &filled, |region| region.shared);
                 (bytes, "it reads much into shared memory")
             }
-            libc::SYS_fallocate => (self.allocated_in_file(&thread.tracee, args), "it allocates much shared memory"),
+            libc::SYS_fallocate => (self.allocated_in_file(&thread.tracee, args), Recall::ALLOCATES),
             _ => return call,
         };
         // One that is too large for home would end there, though what it fills may well fit.
