@@ -1,10 +1,16 @@
-# A guest dies when another client of a FUSE server replaces its program or library
+# A guest dies when its library is replaced on a FUSE server
 
-**Found by** a model testing the fix for [libraries that change on a server](library-changed-on-server.md), which brought it in. Mapped data had it before.
+Found by a model trying to break [the fix for rewritten libraries](library-changed-on-server.md), which brought it.
 
-**How it shows.** A guest runs a program from bindfs, and the same program is run once more at home. Then it is rebuilt on the server, shorter. After its next call the guest dies of SIGBUS. Natively it runs on, as it did at 1505b09d.
+## How it showed
+A library is read at home. Another client then renames a shorter file over it, as a build or `pip` does. At its next call the guest ends by SIGBUS. Natively it runs on.
 
-**Cause.** An open or a read at home makes the guest's next reply ask the server, with `AT_STATX_FORCE_SYNC`, however much later that is. A server that goes by paths gives the new file's length.
-Home's kernel then cuts the old inode to it, for every process that maps it. Natively nothing would have asked.
+## Cause
+After a use at home, the next reply asked the server for the file's status. A server that goes by names answers for the new file, and home's kernel cuts the mapped one to that length.
 
-**Open.** `tests/cases/library-replaced-on-server` shows it. It passes with `READER=true`, and shows the same for data with `SUFFIX=`.
+## Fix
+The server is no longer asked about libraries and programs. Replacing one is ordinary, and rewriting one in place crashes its programs natively too, so the old bytes are the lesser bug.
+Asking within 250 ms of the use, and not at the next reply, was tried first. It only narrowed the window, and the case still failed.
+
+## Tests
+`tests/cases/library-replaced-on-server`. For data the question stays, since it prevents wrong bytes, and so does this death (`data-replaced-on-server`, which is expected to fail).

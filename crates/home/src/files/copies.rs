@@ -81,11 +81,6 @@ impl MappedCopies {
         self.sources().any(|source| !source.file().server.is_local())
     }
 
-    /// The libraries and programs whose servers have to be asked before a reply.
-    pub fn unconfirmed(&self) -> impl Iterator<Item = &Arc<Source>> {
-        self.sources().filter(|source| source.held.is_unconfirmed_code())
-    }
-
     /// Where the image has one file and the deputy another, since the host could not follow an `mmap` over the first.
     pub fn replaced(&self, image: &Image) -> Ranges {
         let mut replaced = Ranges::new();

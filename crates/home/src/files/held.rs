@@ -48,8 +48,6 @@ pub struct Held {
     /// How often it has been opened or read at home, and how many of those came before its server was last asked about it.
     pub(super) uses: Locked<u64>,
     pub(super) confirmed_uses: Locked<u64>,
-    /// Locked while its server is being asked, so that processes which need the same answer share it.
-    pub(super) asking: Mutex<()>,
     /// Set if it is on a server, and a body has a copy for a shared mapping.
     pages: OnceLock<Arc<CachedPages>>,
     pub(super) pushes: Pushes,
@@ -91,7 +89,6 @@ impl Watch {
                 opened,
                 uses,
                 confirmed_uses,
-                asking: Mutex::default(),
                 pages,
                 pushes,
                 canaries,
@@ -146,11 +143,6 @@ impl Held {
     /// As far as home's kernel knows.
     pub(super) fn has_new_stamp(&self) -> bool {
         self.file.cached_stamp().is_some_and(|stamp| stamp != self.watch.stamp)
-    }
-
-    /// Whether it has been used at home since its server was last asked, and its status would not show what the user found.
-    pub fn is_unconfirmed_code(&self) -> bool {
-        self.file.server.status_may_lag() && self.confirmed_uses.get() < self.uses.get() && !self.file.is_served_data()
     }
 
     /// False for a file that is too large to compare before each reply, or on a server.

@@ -42,7 +42,6 @@ struct Kind {
     hides_mapped_writes: bool,
     copies_up: bool,
     may_store: bool,
-    status_may_lag: bool,
 }
 
 /// Holds an open file.
@@ -125,19 +124,13 @@ impl FileServer {
         self.kind.get().is_some_and(|kind| kind.may_store)
     }
 
-    /// See `writers::status_may_lag_behind_bytes`.
-    pub fn status_may_lag(&self) -> bool {
-        self.kind.get().is_some_and(|kind| kind.status_may_lag)
-    }
-
     /// Asks the file system what it is, the first time. For use inside `run`.
     pub fn learn_kind(&self, file: impl std::os::fd::AsFd) {
         if self.kind.get().is_none() {
             let is_local = writers::is_changed_only_here(&file);
             let hides_mapped_writes = is_local && writers::hides_mapped_writes(&file);
             let (copies_up, may_store) = (writers::copies_up(&file), writers::may_be_stored_to_by_daemon(&file));
-            let status_may_lag = writers::status_may_lag_behind_bytes(&file);
-            let _ = self.kind.set(Kind { is_local, hides_mapped_writes, copies_up, may_store, status_may_lag });
+            let _ = self.kind.set(Kind { is_local, hides_mapped_writes, copies_up, may_store });
         }
     }
 }

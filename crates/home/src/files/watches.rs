@@ -74,7 +74,6 @@ impl Watches {
             return Ok(watch.hold(file));
         }
         let uses = match () {
-            () if file.server.status_may_lag() => WatchFlags::OPEN | WatchFlags::ACCESS,
             () if file.is_constant(&version) => WatchFlags::empty(),
             () if file.is_served_data() => WatchFlags::OPEN | WatchFlags::ACCESS,
             () => WatchFlags::OPEN,
@@ -139,26 +138,14 @@ impl Watches {
             Some(false) => return,
             None => {}
         }
-        if held.confirmed_uses.get() < held.uses.get() && held.file.is_served_data() {
-            self.confirm(held).await;
-        }
-    }
-
-    /// Counts the file as changed if its server has another status, once all the uses that are known by now have been made.
-    pub async fn confirm(&self, held: &Held) {
         let uses = held.uses.get();
-        let asking = async {
-            let _turn = held.asking.lock().await;
-            if held.confirmed_uses.get() < uses {
-                let (uses, answer) = (held.uses.get(), held.file.servers_version().await);
-                if answer.is_ok_and(|version| version.stamp() != held.watch.stamp) {
-                    self.end(held.file.identity);
-                }
-                held.confirmed_uses.update(|confirmed| confirmed.max(uses));
+        if held.confirmed_uses.get() < uses && held.file.is_served_data() {
+            let answer = tokio::time::timeout(SERVER_PATIENCE, held.file.servers_version()).await;
+            if answer.is_ok_and(|answer| answer.is_ok_and(|version| version.stamp() != held.watch.stamp)) {
+                self.end(held.file.identity);
             }
-        };
-        let _ = tokio::time::timeout(SERVER_PATIENCE, asking).await;
-        held.confirmed_uses.update(|confirmed| confirmed.max(uses));
+            held.confirmed_uses.update(|confirmed| confirmed.max(uses));
+        }
     }
 
     /// Counts the file as changed if the pages that home's kernel has dropped by now come back with other bytes.
@@ -300,10 +287,6 @@ impl Watches {
         let is_use = event == ReadFlags::OPEN || event == ReadFlags::ACCESS;
         watch.held().map_or(is_use, |held| {
             held.uses.update(|uses| uses + 1);
-            // Only the tracing thread can have a reply wait for the server.
-            if held.is_unconfirmed_code() {
-                self.changes.count.fetch_add(1, SeqCst);
-            }
             (is_use || event == ReadFlags::CLOSE_WRITE) && self.look_at(&held, !is_use)
         })
     }

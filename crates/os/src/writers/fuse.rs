@@ -8,23 +8,13 @@ use crate::procfs;
 
 /// By their mounts' subtypes. CVMFS sets none, and has its name as the source.
 const NEVER_STORE: [&str; 5] = ["bindfs", "cvmfs2", "squashfuse", "squashfuse_ll", "sshfs"];
-/// These serve images, whose files never change.
-const NEVER_CHANGE: [&str; 3] = ["cvmfs2", "squashfuse", "squashfuse_ll"];
 
 /// Whether that process has the device mounted, and its daemon is known not to.
 pub fn fuse_never_stores(pid: i32, device: u64) -> bool {
-    is_served_by(&NEVER_STORE, pid, device)
-}
-
-pub(super) fn fuse_never_changes(pid: i32, device: u64) -> bool {
-    is_served_by(&NEVER_CHANGE, pid, device)
-}
-
-fn is_served_by(daemons: &[&str], pid: i32, device: u64) -> bool {
     let device = format!("{}:{}", major(device), minor(device));
     let mounts = procfs::read(pid, "mountinfo").unwrap_or_default();
     let daemon = mounts.lines().find(|mount| mount.split(' ').nth(2) == Some(&device)).and_then(daemon_of);
-    daemon.is_some_and(|daemon| daemons.contains(&daemon))
+    daemon.is_some_and(|daemon| NEVER_STORE.contains(&daemon))
 }
 
 fn daemon_of(mount: &str) -> Option<&str> {

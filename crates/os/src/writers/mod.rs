@@ -40,18 +40,9 @@ pub fn may_be_stored_to_by_daemon(file: impl AsFd) -> bool {
     system_of(&file) == Some(FileSystem::Fuse) && !has_trusted_daemon(file)
 }
 
-/// Whether a reader can get another client's bytes while the cached status is still the old one. The server may be asked.
-pub fn status_may_lag_behind_bytes(file: impl AsFd) -> bool {
-    system_of(&file) == Some(FileSystem::Fuse) && !has_daemon(file, fuse::fuse_never_changes)
-}
-
 fn has_trusted_daemon(file: impl AsFd) -> bool {
-    has_daemon(file, fuse_never_stores)
-}
-
-fn has_daemon(file: impl AsFd, is_such: fn(i32, u64) -> bool) -> bool {
     let device = cached_status(file, "").map(|it| rustix::fs::makedev(it.stx_dev_major, it.stx_dev_minor));
-    device.is_ok_and(|device| is_such(std::process::id() as i32, device))
+    device.is_ok_and(|device| fuse_never_stores(std::process::id() as i32, device))
 }
 
 /// Whether a write through a mapping may leave the file's times as they are, whatever was done before.

@@ -39,7 +39,6 @@ impl Process {
             && self.threads.values().all(|thread| thread.slot.is_some() && !thread.is_parked())
             && self.threads.values().all(|thread| thread.kept_file.is_none());
         let change_count = self.job.files.watches.change_count().filter(|_| is_quiet)?;
-        self.role.deputy()?.copies.unconfirmed().next().is_none().then_some(())?;
         let (segment, since_ns) = (self.role.deputy()?.segment.clone(), monotonic_ns());
         let may_be_rewound = self.log_of_threads().is_some();
         let threads = self.threads.iter_mut().filter_map(|(tid, it)| Some(LentThread::new(*tid, it.slot.take()?)));

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
-use futures_util::future::join_all;
 use roam_image::memory::overlaps;
 use roam_os::maps::{self, Region};
 use roam_protocol::Pid;
@@ -141,8 +140,6 @@ impl Process {
         for source in deputy.copies.sources() {
             self.job.files.watches.ask_server(&source.held).await;
         }
-        // A start of a program opens hundreds.
-        join_all(deputy.copies.unconfirmed().map(|source| self.job.files.watches.confirm(&source.held))).await;
         deputy.copies.are_confirmed = true;
     }
 
