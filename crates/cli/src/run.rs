@@ -15,7 +15,7 @@ use roam_os::inherit::OneThread;
 use roam_protocol::NodeId;
 use roam_protocol::local::{COMMAND_LIMIT_CHARS, MOST_CPUS, Reply, Request, RunOptions};
 
-use crate::client::Client;
+use crate::client::{Client, DaemonAway};
 use crate::cpus::{self, Cpus};
 use crate::listings;
 
@@ -300,8 +300,12 @@ pub fn restore_preload(program: &mut Command) -> &mut Command {
     }
 }
 
-fn ask_for_groups(_: rustix::process::Gid) -> std::io::Result<()> {
-    Client::ask(Request::MapGroups).and_then(|mut client| client.reply()).map(drop).map_err(std::io::Error::other)
+fn ask_for_groups(own: rustix::process::Gid) -> std::io::Result<()> {
+    match Client::ask(Request::MapGroups).and_then(|mut client| client.reply()) {
+        // Linux refuses the daemon if this command was in a user namespace already.
+        Err(refusal) if !refusal.is::<DaemonAway>() => roam_os::confine::groups::map_own(own),
+        reply => reply.map(drop).map_err(std::io::Error::other),
+    }
 }
 
 fn has_temporary_folder() -> bool {
