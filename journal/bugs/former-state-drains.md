@@ -1,0 +1,13 @@
+# A former folder of state revives a drain
+
+Found by a model trying to break 38bdac26. It is at 1505b09d too. Still open; no fix has been tried.
+
+## How it shows
+A node is drained, reloaded with another `state`, undrained, and reloaded with the first `state`. It is drained again.
+The other way round, a *restart* that changes `state` still [ends a drain](moved-state-undrains.md), since the new daemon does not know the old folder.
+
+## Cause
+`State::pass_drain_to` makes the mark in the new folder, but never removes one there, nor the old folder's.
+
+## Test
+`tests/cases/former-state-drains`, which is expected to fail. It failed 3 of 3 runs, and passes with `CONTROL=1`.
