@@ -105,3 +105,14 @@ Two more were wrong, and were changed after they had failed:
 |---|---|---|
 | U2 of the outside check | it wanted `OPENBLAS_NUM_THREADS=1`, [which was a bug](bugs/own-thread-count-ignored.md) | it wants 0. The suite asks OpenBLAS itself |
 | V2 of the outside judge, in seed 9102 | a host died in an outage, and its guests had been listed as recovering for over 10 s already | a listing counts until a `recovered` or `rejoined` ends it |
+
+### Their second reading
+A model that wrote none of these five changes read them against the code and the promises. It ran none of them.
+
+| check | verdict |
+|---|---|
+| U2 | Right, and as exact as before. That 0 means one thread is shown by `libraries_have_one_thread_unless_the_user_asks_for_more`. U2 never looked at MKL |
+| V2 | Right: the promise counts a process that "is listed as recovering", with no bound on when that began. But it is looser than it need be. The listing is inferred from events before the fault, so a `rejoined` just after the fault's start does not end the excuse, and a `recovered` that was lost with a killed daemon prolongs it |
+| waking the emulated machine, in `packaging/check/run` | As strict. The same line of the kernel's log is wanted within the same 300 s, and the guest must have left before the first call to wake |
+| the simulated runner's refusal | Accepted. No assertion or seed has changed, and the 32 MB are those of `confirm_arrival`. But the real runner asks before the first pages come, and the model after the last. So storms cannot show a host that fills *during* a move |
+| the byte 0x9a | Stricter than before. It forbids the byte, as the check did until 8bd4d2ab, without fixing what replaces it. It is marked, so it shows the bug and guards nothing |
