@@ -8,7 +8,7 @@
 - [Catching up](signal-kills-held.md) gave a shell its signal just before its fork, so that no child would miss it. But a shell only notes a signal there, and forks all the same. So every held dash was driven into a race that natively lasts microseconds.
 - The test had that native race too. Without roam, on the same two cores, only 112 to 127 of the 300 commands had started after 3 s. Of four native rounds one left a shell with its command, at a Ctrl-C after 1 s.
 
-**Fix.** A process that would survive a signal for its group now goes on through its forks, and each child *inherits* the signal. The child catches up too, but takes it before it has any effect, and not at all if it has left the group.
+**Fix.** A process that would survive a SIGINT or SIGQUIT for its group now goes on through its forks, and each child *inherits* the signal. The child catches up too, but takes it before it has any effect, and not at all if it has left the group.
 A `vfork` child inherits at its exec, since dash's handler drops a signal before that. A key is known to be for a group by its details, and a `kill` by [the program that sees signals being sent](../cause-unseen-senders.md).
 
 | option | verdict |

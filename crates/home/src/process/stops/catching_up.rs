@@ -7,7 +7,7 @@
 //! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
 //! (journal/bugs/signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
 //!
-//! A signal for a whole group natively reaches the children that the process would have had by then. So those that it has
+//! A SIGINT or SIGQUIT for a whole group natively reaches the children that the process would have had by then. So those that it has
 //! while it catches up are its heirs: they get the signal too (journal/bugs/ctrl-c-misses-shells-child.md).
 
 use std::collections::{BTreeMap, VecDeque};
@@ -554,13 +554,11 @@ fn is_fatal(action: Action) -> bool {
     matches!(action, Action::Terminate | Action::DumpCore)
 }
 
-/// Real-time signals are left out, since they do not leave `UnderWay::signals` in order.
+/// Only for those by which a user ends a command. Any other would kill a script's first helper, which natively has long ended.
 fn is_for_group(info: SignalInfo, process: Pid) -> bool {
-    match info.code() {
-        libc::SI_KERNEL => KEYS.contains(&info.signal()),
-        libc::SI_USER => info.signal() < FIRST_REAL_TIME && sendings::was_for_group(process.0, info.signal()),
-        _ => false,
-    }
+    KEYS.contains(&info.signal())
+        && (info.code() == libc::SI_KERNEL
+            || info.code() == libc::SI_USER && sendings::was_for_group(process.0, info.signal()))
 }
 
 fn process_group(tid: Pid) -> Option<i32> {
