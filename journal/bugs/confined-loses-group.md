@@ -20,3 +20,7 @@ The daemon writes the job's `gid_map`, with every group that the process has, ea
 
 ## Test
 `tests/cases/confined-loses-group`. Before the fix it failed 4 of 4 runs, each after the same edit without `--confine` had kept the group.
+
+## Second reading
+A model that read the fix found no way to a foreign group. A confined job can now leave a set-gid file of any of its user's groups, as he can natively. Any user can make the request, and so shed a primary group that is not among his others.
+It also found that [jobs in a user namespace were refused](confine-in-user-namespace.md).

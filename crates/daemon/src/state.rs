@@ -84,7 +84,8 @@ impl State {
 
     /// For a successor whose state is in another folder.
     pub async fn pass_drain_to(&self, folder: PathBuf) -> Result<()> {
-        if self.is_draining() { self.mark_drain(folder, true).await } else { Ok(()) }
+        let is_draining = self.is_draining();
+        self.mark_drain(folder, is_draining).await.or_else(|error| if is_draining { Err(error) } else { Ok(()) })
     }
 
     async fn mark_drain(&self, folder: PathBuf, draining: bool) -> Result<()> {
