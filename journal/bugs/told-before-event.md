@@ -16,6 +16,7 @@ A locked file is revoked. A locked folder is waited for, since only the event na
 | the file system's count of writers | it is kept for each CPU, so a sum can miss a call, and any output would raise it |
 
 **Cost.** In a lab of two nodes, two runs each: with 900 files and folders leased, a call home takes 140 to 163 µs where it took 105 to 109. Eight guests that make 8,000 files in a leased folder take up to 11% longer.
+With 12,000 cached files, on a noisy machine, a call home took 738 and 186 µs against 178 and 111, and reading those files 50 to 70% longer.
 While four other processes do nothing but make and remove names in a leased folder, a `stat` there and a call home take 290 to 590 µs, where they took 160 to 180.
 
 **Test.** `tests/cases/told-before-event`.
