@@ -13,3 +13,12 @@ Models saw these while testing other things. None has a case.
 | Accesses of 16 bytes to shared memory need not be atomic | by reading; none of 25,000 was torn |
 | `address = "127.0.0.1"` isolates a node; moving `state` loses a running job's timeline | once each |
 | `/proc/PID/statm` shows too little for a child that is away | a guess |
+| Starting 4,300 threads takes 1.2 s natively, 18 s at home and over 75 s away | once |
+| A change of `port` on all nodes together splits the cluster | once |
+| A shutdown's order to move still ran after a recovery on another host; a sandbox failed to start during reloads; a `roam run` that exits 125 under a killed daemon is recorded as 137 | once each |
+| `mpirun` and hwloc abort under `--cpus 2` if home's cpuset lacks CPUs 0 and 1 | once |
+| `mmap_24-1` of Open POSIX, glibc's `tst-mutexpi7` and `tst-lchmod`, and git's tests were unfinished at their limits away | once each |
+| U1 of the outside check: 60 of 2,000 processes had begun, where it allows 49 | one of two runs at 1505b09d |
+| A return that is given up may leave the protections of the deputy's shared memory wrong | by reading |
+| Under `--patch-libc`, `getrusage` fell below the CPU clock; under `STICKY_TIMEOUTS`, a move changed the timeout of `select` | once each |
+| A signal during a move's freeze can wake a thread whose call [stands](standing-calls.md) | by reading |
