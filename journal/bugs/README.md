@@ -281,6 +281,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ignored-twice-kills](ignored-twice-kills.md) | An ignored signal that was pending twice killed its process later |
 | [image-at-paused-home](image-at-paused-home.md) | A pause of home destroyed the image that home kept |
 | [image-on-drained-holder](image-on-drained-holder.md) | No replay began while the holders of its image were drained |
+| [inherited-signal-kills-helper](inherited-signal-kills-helper.md) | An inherited signal kills a script's first command |
 | [interrupted-direct-read](interrupted-direct-read.md) | A read that a FUSE server gave up came back short |
 | [interrupted-mkdir](interrupted-mkdir.md) | An ignored signal told a FUSE server to give up a call on a path |
 | [interrupted-sync](interrupted-sync.md) | An ignored signal made a FUSE server give an `fsync` up |
