@@ -37,6 +37,16 @@ static void *rename_when_due(void *nothing) {
     return rename("due", "saved") ? nothing : idle(nothing);
 }
 
+static void *chmod_when_due(void *nothing) {
+    await("due", NULL);
+    return chmod("input", 0600) ? nothing : rename_when_due(nothing);
+}
+
+static void *scratch_when_due(void *nothing) {
+    await("due", NULL);
+    return close(open(".", O_TMPFILE | O_RDWR, 0600)) ? nothing : rename_when_due(nothing);
+}
+
 static void *log_when_due(void *nothing) {
     await("due", NULL);
     return system("echo more >>log") ? nothing : idle(nothing);
@@ -106,6 +116,11 @@ int main(int count, char **words) {
         case 'q':
             while (!stat("input", &status) && access("go", F_OK)) await(".", NULL);
             break;
+        case 'A':
+            while (access("go", F_OK)) await(".", "input");
+            break;
+        case 'K': pthread_create(&(pthread_t){0}, NULL, scratch_when_due, NULL); break;
+        case 'Y': pthread_create(&(pthread_t){0}, NULL, chmod_when_due, NULL); break;
         case 'C': bad = chmod("input", 0600); break;
         case 'U': bad = unlink("input"); break;
         case 'Q': await("end", NULL); break;
