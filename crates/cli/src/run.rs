@@ -150,6 +150,8 @@ impl Run {
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
             rustix::thread::set_no_new_privs(true)?;
         }
+        // It may take a child, which must not be the job's.
+        let forbids_moves = roam_home::forbids_moves();
         let mut reply = ask_to_run(&command, &mut options)?;
         if let Reply::Confine(folders) = &reply {
             options.confine = Some(as_bytes(resolve(folders)?));
@@ -163,7 +165,8 @@ impl Run {
                 }
                 let what = if confine.writable.is_empty() { "entering the job" } else { "confining the job" };
                 let had_temporary_folder = !confine.writable.is_empty() && has_temporary_folder();
-                roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties, ask_for_groups).context(what)?;
+                roam_home::enter_job(shows_baseline, cpus.is_some(), forbids_moves, &confine, ties, ask_for_groups)
+                    .context(what)?;
                 if had_temporary_folder && !has_temporary_folder() {
                     program.env(TEMPORARY_FOLDER, "/tmp");
                 }

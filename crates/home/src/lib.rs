@@ -57,6 +57,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::job::Job;
 use crate::priority::{hurry, join_users_cgroup};
+pub use crate::trace::inherited_filter::forbids_moves;
 
 /// How long a keeper whose job is over waits for the daemon to take its last word.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -181,6 +182,7 @@ async fn tell_of_seen_losses(job: Arc<Job>) {
 pub fn enter_job(
     shows_baseline: bool,
     shows_cpus: bool,
+    forbids_moves: bool,
     confinement: &Confinement,
     ties: OwnedFd,
     map_groups: fn(rustix::process::Gid) -> io::Result<()>,
@@ -198,5 +200,10 @@ pub fn enter_job(
     if shows_baseline {
         roam_os::seccomp::wear(&roam_abi::filter::baseline())?;
     }
-    roam_os::seccomp::wear(&roam_abi::filter::home(roam_stub::code::halted()))
+    roam_os::seccomp::wear(&roam_abi::filter::home(roam_stub::code::halted()))?;
+    if forbids_moves {
+        // The keeper sees this one being put on, and so treats the job as it does any process with a filter of its own.
+        roam_os::seccomp::wear(&roam_abi::filter::open())?;
+    }
+    Ok(())
 }

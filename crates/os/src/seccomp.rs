@@ -29,6 +29,39 @@ pub fn wear(filter: &[Instruction]) -> io::Result<()> {
     })
 }
 
+/// A call for [`would_let_through`], with its first arguments.
+#[derive(Clone, Copy)]
+pub struct Call {
+    pub nr: i64,
+    pub args: [i64; 3],
+    pub may_be_refused: bool,
+}
+
+/// Whether the filters that this thread has would kill for none of these calls, and refuse only those that they may.
+/// Only a privileged process can read a filter, so a child tries them. It carries none of them out.
+pub fn would_let_through(calls: &[Call]) -> bool {
+    if crate::procfs::Fields::of(std::process::id() as i32, "status").is_ok_and(|it| it.number("Seccomp", 10) == 0) {
+        return true;
+    }
+    let (dry_run, mut status) = (roam_abi::filter::dry_run(), -1);
+    let passes = |&Call { nr, args: [first, second, third], may_be_refused }: &Call| {
+        // SAFETY: the filter keeps the call from being made.
+        let outcome = crate::check(unsafe { libc::syscall(nr, first, second, third, 0usize, 0usize, 0usize) });
+        may_be_refused || outcome.is_err_and(|error| error.raw_os_error() == Some(libc::ENOSYS))
+    };
+    // SAFETY: the child has its own copy of the memory, takes no lock and never returns. It has no exit signal.
+    unsafe {
+        match libc::syscall(libc::SYS_clone, 0usize, 0usize, 0usize, 0usize, 0usize) {
+            0 => {
+                libc::prctl(libc::PR_SET_DUMPABLE, 0usize);
+                libc::_exit(i32::from(wear(&dry_run).is_err() || !calls.iter().all(passes)))
+            }
+            -1 => false,
+            child => libc::waitpid(child as i32, &mut status, libc::__WALL) > 0 && status == 0,
+        }
+    }
+}
+
 /// Whether a call that has been notified can wait for its answer through signals.
 pub fn can_wait_killably() -> bool {
     let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;

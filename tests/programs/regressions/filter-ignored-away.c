@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (security, rare): A seccomp filter that a program was started under does not apply to the calls that its host answers.
 // $ roam run --on n1
 #include "../check.h"
 #include "own-filter.h"

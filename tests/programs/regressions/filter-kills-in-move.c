@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (death, plain use): A move kills a program by SIGSYS if it was started under a seccomp filter that forbids a call of roam's, such as `membarrier`.
 // The program never makes that call.
 // $ roam run --shuffle 0
 #include "../check.h"

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, plain use): Under `setarch -R` a guest's new mappings have random addresses all the same, and `setarch -L` is ignored too.
 // Two runs of one program have to get the same address, just below its libraries.
 // $ roam run --on n1
 #include <sys/personality.h>

@@ -440,6 +440,16 @@ pub fn strict() -> Vec<Instruction> {
     compile(forbid.clone(), |nr| if is_allowed(nr) { ALLOW } else { forbid.clone() })
 }
 
+/// Allows everything.
+pub fn open() -> Vec<Instruction> {
+    compile(ALLOW, |_| ALLOW)
+}
+
+/// For a process without a tracer. Each call but `exit_group` gives ENOSYS unmade, unless another filter has a stricter verdict.
+pub fn dry_run() -> Vec<Instruction> {
+    compile(TRACE, |nr| if nr == __NR_exit_group { ALLOW } else { TRACE })
+}
+
 /// For a call that opens something.
 fn if_opens_file(nr: u32) -> Decision {
     match nr {

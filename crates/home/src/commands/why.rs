@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::job::Job;
 use crate::record::Record;
-use crate::trace::obstacles;
+use crate::trace::{lasting, obstacles};
 
 /// A process is watched for this long to see how it gets on.
 const WATCH: Duration = Duration::from_millis(400);
@@ -32,9 +32,9 @@ pub fn place(job: &Job, record: &Record) -> String {
     let (place, why) = match record.host() {
         Some(host) => (format!("on {host}"), facts.why.clone().or_else(|| Some("it was born there".to_owned()))),
         None => {
-            let pin = facts.pin().map(|pin| match pin.as_str() {
-                obstacles::LANDLOCKED => pin.clone(),
-                _ => format!("{pin}; that pins it until its next exec"),
+            let pin = facts.pin().map(|pin| match lasting::is_reason(pin) {
+                true => pin.clone(),
+                false => format!("{pin}; that pins it until its next exec"),
             });
             let obstacle =
                 || obstacles::at_a_glance(pid, &job.spec, usize::MAX).err().map(|obstacle| obstacle.to_string());

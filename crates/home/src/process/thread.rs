@@ -92,8 +92,8 @@ pub struct Thread {
     pub fatal_signal: Option<i32>,
     /// It came home to make its next call.
     pub has_native_call: bool,
-    /// It, or an ancestor within the job, has put on Landlock rules.
-    pub is_landlocked: bool,
+    /// It, or an ancestor within the job, has put on something that [outlives an exec](crate::trace::lasting).
+    pub lasting_pin: Option<&'static str>,
     /// Stays parked until this vfork child is done with the memory, or this leak check with its registers.
     pub lent_to: Option<Pid>,
     /// It is a leak check that has attached to this thread, and has yet to wait for it.
@@ -195,8 +195,8 @@ impl Threads {
 }
 
 impl Thread {
-    pub fn landlocked_if(self, is_landlocked: bool) -> Self {
-        Self { is_landlocked, ..self }
+    pub fn with_lasting_pin(self, lasting_pin: Option<&'static str>) -> Self {
+        Self { lasting_pin, ..self }
     }
 
     pub fn new(tracee: Tracee, group: Pid) -> Self {
@@ -219,7 +219,7 @@ impl Thread {
             kill: None,
             fatal_signal: None,
             has_native_call: false,
-            is_landlocked: false,
+            lasting_pin: None,
             lent_to: None,
             attached: None,
             is_attaching: false,

@@ -26,6 +26,8 @@ const MAPPING_FLAGS: [(&str, &str); 6] = [
     ("sl", "it has sealed memory"),
     ("um", "it handles its own page faults"),
 ];
+/// The flags of a personality that act on new mappings. An exec keeps them, and a body has none.
+const LAYOUTS: i32 = libc::ADDR_NO_RANDOMIZE | libc::ADDR_COMPAT_LAYOUT | libc::READ_IMPLIES_EXEC;
 
 /// Once so many looks in a row have found no obstacle, the job's next process is taken to have none either.
 const CONVINCING_STREAK: u64 = 64;
@@ -75,6 +77,8 @@ fn look(Pid(pid): Pid, job: &KeeperSpec, descriptors: usize) -> anyhow::Result<S
         ensure!(is_jobs || !containers::has_own_namespace(&task, kind), "it is in a namespace of its own for {name}");
     }
     containers::check(&task, job.options.is_confined())?;
+    let personality = i32::from_str_radix(str::from_utf8(&task.read_as_itself("personality", 16)?)?.trim(), 16)?;
+    ensure!(personality & LAYOUTS == 0, "its personality changes how the kernel lays out its memory");
     let timers = Fields::of(pid, "timers")?;
     ensure!(
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
@@ -91,8 +95,6 @@ pub fn portals_among(pid: Pid, task: &Task, descriptors: &[i32]) -> anyhow::Resu
 }
 
 pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
-/// All of a job's guests on a host share one sandbox, and so the files that any of them has read.
-pub const LANDLOCKED: &str = "it has Landlock rules that the rest of its job lacks, which a host could not enforce";
 
 /// For one that it may not have had at its departure. `task` is one of the process's threads.
 pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {

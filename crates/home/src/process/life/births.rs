@@ -30,7 +30,7 @@ use crate::process::thread::State;
 use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::recovery::Store;
-use crate::trace::{fuse, obstacles, privileges};
+use crate::trace::{fuse, privileges};
 
 const VM: u64 = libc::CLONE_VM as u64;
 const THREAD: u64 = libc::CLONE_THREAD as u64;
@@ -125,8 +125,8 @@ impl Process {
     /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
         let (group, forker) = (self.thread(parent)?.group, self.thread(parent)?.tracee.clone());
-        let is_landlocked = self.thread(parent)?.is_landlocked;
-        let newborn = |tracee, group| Thread::new(tracee, group).landlocked_if(is_landlocked);
+        let lasting_pin = self.thread(parent)?.lasting_pin;
+        let newborn = |tracee, group| Thread::new(tracee, group).with_lasting_pin(lasting_pin);
         // The kernel gives a sibling the exit signal of its maker.
         let withheld = self.thread(parent)?.withheld_exit_signal.take().filter(|_| flags & PARENT == 0);
         let withheld = self.threads.get(&group).map(|leader| leader.tracee.clone()).zip(withheld);
@@ -277,14 +277,14 @@ impl Process {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }
         let used_away = self.thread(former).map(|thread| thread.used_away).unwrap_or_default();
-        let any_is_landlocked = self.threads.values().any(|thread| thread.is_landlocked);
-        let is_landlocked = self.thread(former).map_or(any_is_landlocked, |thread| thread.is_landlocked);
+        let any_pin = self.threads.values().find_map(|thread| thread.lasting_pin);
+        let lasting_pin = self.thread(former).map_or(any_pin, |thread| thread.lasting_pin);
         self.threads.retain(|_, thread| thread.group != tid);
         if tid == self.pid {
             self.threads.insert(tid, Thread::new(tracee.clone(), tid));
             self.end_body().await;
             self.await_home_clock().await;
-            return self.begin_program(tracee, used_away, is_landlocked).await;
+            return self.begin_program(tracee, used_away, lasting_pin).await;
         }
         self.await_home_clock().await;
         let mut process = Process::new(&self.job, tid, Some(self.pid));
@@ -293,7 +293,7 @@ impl Process {
         process.inherit_filters(self.filters);
         process.program.portals = self.program.portals.fork(self.pid, tid);
         process.inherit_signals(self.catch_up.take_legacy(tid));
-        if let Err(error) = process.begin_program(tracee, used_away, is_landlocked).await {
+        if let Err(error) = process.begin_program(tracee, used_away, lasting_pin).await {
             process.fail(&error);
         }
         process.spawn();
@@ -309,11 +309,16 @@ impl Process {
         }
     }
 
-    async fn begin_program(&mut self, tracee: Tracee, used_away: Usage, is_landlocked: bool) -> anyhow::Result<()> {
+    async fn begin_program(
+        &mut self,
+        tracee: Tracee,
+        used_away: Usage,
+        lasting_pin: Option<&'static str>,
+    ) -> anyhow::Result<()> {
         tracee.report_to(&self.record.wakeup);
         let was_away = self.role.is_deputy();
         let command = self.record.note_invocation();
-        self.threads.insert(self.pid, Thread::new(tracee, self.pid).landlocked_if(is_landlocked));
+        self.threads.insert(self.pid, Thread::new(tracee, self.pid).with_lasting_pin(lasting_pin));
         self.thread(self.pid)?.used_away = used_away;
         let portals = std::mem::take(&mut self.program.portals).exec(self.pid);
         let left_behind = self.program.masks.left_behind;
@@ -325,8 +330,8 @@ impl Process {
         self.child_ends.forget_program();
         self.filters = self.filters.inherited();
         self.record.facts.borrow_mut().forget_program();
-        if is_landlocked {
-            self.pin(obstacles::LANDLOCKED.to_owned());
+        if let Some(reason) = lasting_pin {
+            self.pin(reason.to_owned());
         }
         self.record.timeline.borrow_mut().begin_program(&command);
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));

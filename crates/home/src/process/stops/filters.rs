@@ -19,7 +19,7 @@ use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::Thread;
 use crate::trace::views::{is_read, shows_counters};
-use crate::trace::{details, signalfd};
+use crate::trace::{details, lasting, signalfd};
 
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
 /// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bugs/wide-pool-exit.md).
@@ -191,10 +191,9 @@ impl Process {
             libc::SYS_prctl => args[0] as i32 == libc::PR_SET_SECCOMP && args[1] as u32 == libc::SECCOMP_MODE_FILTER,
             _ => false,
         };
-        if nr == libc::SYS_landlock_restrict_self as u64 {
-            // A flag may extend the rules to the other threads.
-            for tid in self.threads.tids().into_iter().filter(|other| *other == tid || args[1] as u32 != 0) {
-                self.thread(tid)?.is_landlocked = true;
+        if let Some((reason, is_for_all)) = lasting::asked_by(nr, *args) {
+            for tid in self.threads.tids().into_iter().filter(|other| *other == tid || is_for_all) {
+                self.thread(tid)?.lasting_pin.get_or_insert(reason);
             }
         }
         let needs_amending = self.note_for_reads(tid, nr, args)? && self.role.is_native();
