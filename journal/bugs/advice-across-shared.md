@@ -4,6 +4,10 @@
 
 **How it showed.** A guest gave `MADV_DOFORK` for a range that began in private memory and ended in shared memory that had `MADV_DONTFORK`. Its child touched the shared part, stood still for 20 s and ended by SIGPWR, with no fault. Under `--recover` it died of SIGSEGV.
 
-**Cause,** by reading. `filter::watch` and `is_false_alarm` look only at the range's first address. So the body takes the advice back and the deputy does not, and the child's deputy lacks the mapping.
+**Cause.** `filter::watch` and `is_false_alarm` look only at the range's first address. So the body takes the advice back and the deputy does not, and the child's deputy lacks the mapping.
 
-**Open.** `tests/programs/regressions/advice-across-shared.c` shows it.
+**Fix.** `filter::watch` stops every `MADV_DONTFORK` and `MADV_DOFORK`, and the runner looks at the whole range.
+
+**Cost.** In a guest with shared memory, each such call is one stop.
+
+**Test.** `tests/programs/regressions/advice-across-shared.c`.

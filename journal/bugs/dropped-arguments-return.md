@@ -4,6 +4,10 @@
 
 **How it showed.** A guest dropped a page of its long argument by `MADV_DONTNEED`, and read zeros there. After its return home the page had the old bytes.
 
-**Cause,** by reading. A deputy keeps the pages of its arguments and environment. A return writes only the pages that the body has, and empties none.
+**Cause.** A deputy keeps the pages of its arguments and environment. A return writes only the pages that the body has, and empties none.
 
-**Open.** `tests/programs/regressions/dropped-arguments-return.c` shows it.
+**Fix.** A body's image always has the pages that its deputy keeps (`memory::kept_at_home`), so a dropped one travels as zeros.
+
+**A failed attempt.** Adding them by `ranges::union` joined the pages of neighbouring mappings, and home refused the image.
+
+**Test.** `tests/programs/regressions/dropped-arguments-return.c`.

@@ -4,6 +4,8 @@
 
 **How it showed.** A newborn child of `vfork` read 513 ms from `CLOCK_PROCESS_CPUTIME_ID`, which was its parent's time.
 
-**Cause,** by reading. `Body::cpu_clock_ns` takes the body's meter for a process's own clock, also for a thread of another group.
+**Cause.** `Body::cpu_clock_ns` takes the body's meter for a process's own clock, also for a thread of another group.
 
-**Open.** `tests/programs/regressions/vfork-child-cpu-clock.c` shows it.
+**Fix.** A `vfork` child is given the time of its one thread, as `getrusage` gave it already.
+
+**Test.** `tests/programs/regressions/vfork-child-cpu-clock.c`.

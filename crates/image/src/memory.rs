@@ -71,6 +71,15 @@ pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Resu
     Ok(Memory { blank, ..Memory::new(task.memory()?, ranges::subtract(&ranges, &image.guard_regions)) })
 }
 
+/// The top of the stack, from the arguments on, unless it is inherited. A deputy keeps those pages, so they travel even if they have been dropped.
+pub fn kept_at_home(image: &Image) -> Ranges {
+    let arguments = crate::process::argument_pages(&image.state);
+    let is_stack = |it: &&Mapping| it.traits.contains(&Trait::GrowsDown) && overlaps(&it.range, &arguments);
+    let tops = image.mappings.iter().filter(is_stack).map(|it| it.range.start.max(arguments.start)..it.range.end);
+    let inherited = image.inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
+    ranges::subtract(&ranges::subtract(&Ranges::from_iter(tops), &image.guard_regions), inherited)
+}
+
 /// The mappings that can have pages of their own.
 pub fn private(image: &Image) -> Ranges {
     let private = image
@@ -162,25 +171,39 @@ pub fn fill_locked(script: &mut Script, image: &Image) {
     }
 }
 
-/// For a deputy's mapping of a file or of shared memory, whose body can take this advice back unseen. `refresh` gives what is left of it again.
-pub fn take_back_advice(script: &mut Script, mapping: &Mapping) {
-    let [start, len] = span(&mapping.range);
+/// For what a deputy keeps of a mapping, whose body can take this advice back unseen. `refresh` gives what is left of it again.
+/// Of anonymous memory it keeps only the `arguments`.
+pub fn take_back_advice(script: &mut Script, mapping: &Mapping, arguments: &Range<u64>) {
+    let whole = std::slice::from_ref(&mapping.range);
     for (given, opposite) in [
         (Trait::DontFork, libc::MADV_DOFORK),
+        (Trait::WipeOnFork, libc::MADV_KEEPONFORK),
         (Trait::DontDump, libc::MADV_DODUMP),
         (Trait::Random, libc::MADV_NORMAL),
         (Trait::Sequential, libc::MADV_NORMAL),
     ] {
-        let is_kept = match mapping.backing {
-            Backing::Anonymous => false,
-            Backing::File { .. } => true,
+        match mapping.backing {
+            _ if !mapping.traits.contains(&given) => {}
+            Backing::Anonymous => {
+                for [start, len] in ranges::intersect(whole, std::slice::from_ref(arguments)).iter().map(span) {
+                    // A return that has failed may not have mapped it.
+                    script.attempt(libc::SYS_madvise, &[start, len, opposite as u64]);
+                }
+            }
             // The deputy's is the real one, which its forks must not get.
-            Backing::Shared(_) => opposite == libc::MADV_NORMAL,
-        };
-        if is_kept && mapping.traits.contains(&given) {
-            script.call(libc::SYS_madvise, &[start, len, opposite as u64]);
+            Backing::Shared(_) if opposite != libc::MADV_NORMAL => {}
+            Backing::File { .. } | Backing::Shared(_) => {
+                let [start, len] = span(&mapping.range);
+                script.call(libc::SYS_madvise, &[start, len, opposite as u64]);
+            }
         }
     }
+}
+
+/// What a deputy's mapping has to be while its body may run. That relies on the rights of shared memory, and can change its advice unseen.
+pub fn beside_body(mapping: &Mapping) -> Mapping {
+    let protection = if let Backing::Shared(rights) = mapping.backing { rights.protection } else { mapping.protection };
+    Mapping { protection, traits: Vec::new(), ..mapping.clone() }
 }
 
 /// Unmaps everything but `kept`, which must be in order of address, and the zone.

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (death, rare): A guest's `MADV_DOFORK` misses shared memory if its range begins in private memory. A child that uses it is killed.
 // $ roam run --on n1
 #include "../check.h"
 

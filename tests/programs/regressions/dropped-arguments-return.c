@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): Pages of long arguments that a guest has dropped by `madvise` have their old bytes again when it comes home.
 // $ roam run --on n1
 #include "../check.h"
 

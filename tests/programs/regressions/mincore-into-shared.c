@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): A guest's `mincore` gives EFAULT if its vector lies in shared memory.
 // $ roam run --on n1
 #include "../check.h"
 

@@ -1,5 +1,3 @@
-// Expected to fail.
-// Known issue (answer, rare): On a host, a `vfork` child's `CLOCK_PROCESS_CPUTIME_ID` shows its parent's CPU time.
 // $ roam run --on n1
 #include "../check.h"
 

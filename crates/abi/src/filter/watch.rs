@@ -7,8 +7,9 @@
 use std::ops::Range;
 
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_LDX, BPF_LSH, BPF_MEM, BPF_MISC, BPF_NEG, BPF_OR,
-    BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_TAX, BPF_TXA, BPF_W, BPF_X, SECCOMP_RET_ALLOW, SECCOMP_RET_TRACE,
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_LDX, BPF_LSH, BPF_MEM, BPF_MISC,
+    BPF_NEG, BPF_OR, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_TAX, BPF_TXA, BPF_W, BPF_X, SECCOMP_RET_ALLOW,
+    SECCOMP_RET_TRACE,
 };
 use linux_raw_sys::general::*;
 
@@ -17,7 +18,7 @@ use crate::cpu::PAGE;
 
 const FREQUENT: [u32; 3] = [__NR_futex, __NR_madvise, __NR_mmap];
 /// Their pointers are among their first three arguments.
-const RARE: [u32; 7] = [
+const RARE: [u32; 8] = [
     __NR_sigaltstack,
     __NR_getitimer,
     __NR_set_tid_address,
@@ -25,6 +26,7 @@ const RARE: [u32; 7] = [
     __NR_arch_prctl,
     __NR_prctl,
     __NR_getrandom,
+    __NR_mincore,
 ];
 
 /// How many of the call's first arguments may point at shared memory, if it is a call that [`watch`] stops.
@@ -45,6 +47,16 @@ pub fn watch(ranges: &[Range<u64>], stub: u64) -> Vec<Instruction> {
     program.extend(one_of(&RARE));
     program.extend([allow, load(IP + 4), branch(BPF_JMP | BPF_JEQ, (stub >> 32) as u32, 0, 1), allow, load(NR)]);
     program.extend(one_of(&FREQUENT).chain([stop]));
+    // Advice about forks may reach shared memory from below, and `FUTEX_WAKE_OP` writes to a second word.
+    let equals = |value, jt, jf| branch(BPF_JMP | BPF_JEQ, value, jt, jf);
+    program.extend([
+        equals(__NR_madvise, 0, 3),
+        load(ARGS + 2 * 8),
+        equals(MADV_DONTFORK, 5, 0),
+        equals(MADV_DOFORK, 4, 5),
+    ]);
+    program.extend([equals(__NR_futex, 0, 4), load(ARGS + 8), plain(BPF_ALU | BPF_AND, FUTEX_CMD_MASK as u32)]);
+    program.extend([equals(FUTEX_WAKE_OP, 0, 1), stop]);
     program.extend(load_pages(0));
     program.push(plain(BPF_MISC | BPF_TAX, 0));
     for range in ranges {

@@ -313,15 +313,15 @@ impl Process {
     }
 
     /// Maps the image's memory around the deputy's files. Returns where its pages may go; `empty` undoes this.
-    pub async fn make_room(&mut self, image: &Image) -> anyhow::Result<Memory> {
+    pub async fn make_room(&mut self, image: &Image, is_round: bool) -> anyhow::Result<Memory> {
         let (thread, deputy) = (self.any_thread()?, self.role.deputy().context("no deputy")?);
         let lifted = deputy.former_limits.lift_for(image, &thread).await?;
-        let room = self.map_image(image).await;
+        let room = self.map_image(image, is_round).await;
         lifted.put_back(&thread).await?;
         room
     }
 
-    async fn map_image(&mut self, image: &Image) -> anyhow::Result<Memory> {
+    async fn map_image(&mut self, image: &Image, is_round: bool) -> anyhow::Result<Memory> {
         let (leader, deputy) = (self.any_thread()?, self.role.deputy().context("no deputy")?);
         let mut tids: Vec<_> = image.threads.iter().map(|thread| thread.tid).collect();
         tids.sort();
@@ -352,7 +352,8 @@ impl Process {
         let replaced = ranges::union(&deputy.copies.replaced(image), &ranges::intersect(&of_files, &deputy.untold));
         for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
             for range in ranges::subtract(std::slice::from_ref(&mapping.range), &replaced) {
-                memory::refresh(&mut script, &Mapping { range, ..Mapping::clone(mapping) });
+                let part = Mapping { range, ..Mapping::clone(mapping) };
+                memory::refresh(&mut script, &if is_round { memory::beside_body(&part) } else { part });
             }
         }
         precopy::extend(&mut script, &precopied, fresh)
@@ -405,6 +406,13 @@ impl Process {
     pub async fn empty(&self, image: &Image) -> anyhow::Result<()> {
         let mut script = Script::default();
         self.add_emptying(&mut script, image)?;
+        for mapping in &image.mappings {
+            let (protection, [start, len]) = (memory::beside_body(mapping).protection, span(&mapping.range));
+            if protection != mapping.protection {
+                // The body has run on, and may have unmapped it.
+                script.attempt(libc::SYS_mprotect, &[start, len, protection as u64]);
+            }
+        }
         script.run(&self.any_thread()?).await?;
         Ok(())
     }
@@ -425,7 +433,7 @@ impl Process {
             let advice = if is_locked { libc::MADV_DONTNEED_LOCKED } else { libc::MADV_DONTNEED };
             script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, advice as u64]);
         }
-        image.mappings.iter().for_each(|mapping| memory::take_back_advice(script, mapping));
+        image.mappings.iter().for_each(|mapping| memory::take_back_advice(script, mapping, &deputy.arguments));
         Ok(())
     }
 

@@ -269,7 +269,7 @@ impl Process {
             );
             self.transit().inherited = self.program.family.inherited_pages(&image, self.record.resident_bytes())?;
             self.transit().room = Some(image.clone());
-            self.transit().pages = Some(self.make_room(&image).await?);
+            self.transit().pages = Some(self.make_room(&image, is_round).await?);
         }
         if is_round {
             self.thaw().await?;

@@ -146,6 +146,8 @@ impl Body {
         let usage = match (clock.per_thread, clock.of) {
             (true, 0) => self.threads.get_mut(&tid).map(Thread::usage)?,
             (true, other) => self.threads.get_mut(&Pid(other)).map(Thread::usage)?,
+            // A vfork child is a process of one thread.
+            (false, 0) if !self.is_own_thread(tid) => self.threads.get_mut(&tid).map(Thread::usage)?,
             (false, of) => (of == 0 || of == self.pid.0).then(|| self.meter(Meter::cpu))?,
         };
         if (id >= 0 || id & 3 == SCHEDULED) && (!clock.per_thread || [0, tid.0].contains(&clock.of)) {

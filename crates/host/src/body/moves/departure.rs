@@ -60,6 +60,9 @@ impl Body {
                 None if whole || self.page_file.is_some() => {}
                 None => self.leave_out_inheritance(&mut image, &mut pages).await,
             }
+            // A union would join the pages of neighbouring mappings.
+            pages.ranges.extend(ranges::subtract(&memory::kept_at_home(&image), &pages.ranges));
+            pages.ranges.sort_by_key(|range| range.start);
             anyhow::Ok((image, pages))
         };
         let step = match captured.await {

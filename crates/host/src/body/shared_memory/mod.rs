@@ -217,7 +217,17 @@ impl Body {
                 true
             }
             libc::SYS_getrandom => self.touches_shared(args[0]..args[0].saturating_add(args[1])),
-            libc::SYS_madvise => is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK),
+            libc::SYS_madvise => {
+                matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK)
+                    && self.touches_shared(memory::pages(args[0], args[1]))
+            }
+            libc::SYS_mincore => {
+                let vector = args[2]..args[2].saturating_add(args[1].div_ceil(PAGE));
+                self.touches_shared(vector.clone()) || self.touches_covered(vector)
+            }
+            libc::SYS_futex if futex::command(&args) == libc::FUTEX_WAKE_OP => {
+                is_given_shared || self.is_shared(args[4])
+            }
             libc::SYS_sigaltstack => {
                 let is_awkward = |[at]: [u64; 1]| self.is_shared(at) || self.is_covered(at);
                 is_given_shared
