@@ -116,3 +116,18 @@ A model that wrote none of these five changes read them against the code and the
 | waking the emulated machine, in `packaging/check/run` | As strict. The same line of the kernel's log is wanted within the same 300 s, and the guest must have left before the first call to wake |
 | the simulated runner's refusal | Accepted. No assertion or seed has changed, and the 32 MB are those of `confirm_arrival`. But the real runner asks before the first pages come, and the model after the last. So storms cannot show a host that fills *during* a move |
 | the byte 0x9a | Stricter than before. It forbids the byte, as the check did until 8bd4d2ab, without fixing what replaces it. It is marked, so it shows the bug and guards nothing |
+
+## A daemon's size without its locked program
+785a38cb subtracts `VmLck` from a daemon's resident size in `tests/src/node.rs`. A model that did not write it read it, and measured daemons in a lab.
+
+| daemon | `VmRSS` at 1505b09d | `VmRSS` now | `VmLck` now |
+|---|---|---|---|
+| at rest | 16 MB | 15 MB | 0 |
+| with a job or a guest | 17 MB | 43 MB | 28 MB |
+
+**It is as strict for what its users look for.** Two tests of `families.rs` see daemons, and look for a job's data that has stayed behind. No such data is locked, and the rest is what they measured before.
+
+**No promise breaks.** No document gives a busy daemon's size, and the manual names the lock. The benchmark's limit of 20 MB is for daemons at rest, and subtracts nothing.
+Home let go within 5 s of the job's end, and the host with its runner, after 24 to 36 s.
+
+**One thing is no longer seen.** The subtraction has no bound, so a daemon that locked its program again and again, or never let go, would pass. No test checks the manual's 30 MB.

@@ -73,6 +73,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [alarm-in-cut](alarm-in-cut.md) | A timed wait overtakes an alarm in a short cut |
 | [alarm-just-before-timeout](alarm-just-before-timeout.md) | A guest's timed futex wait can return before the handler of an alarm that was due just earlier |
 | [all-hosts-crash](all-hosts-crash.md) | When all other nodes crash, home waits as if it were cut off |
+| [allocation-awaits-body](allocation-awaits-body.md) | A guest's `fallocate` waits for room for the whole guest |
+| [allocation-brings-death](allocation-brings-death.md) | A guest is killed at home for an `fallocate` |
 | [answer-across-shared-edge](answer-across-shared-edge.md) | A buffer that ended in shared memory gave EFAULT |
 | [any-address-setting](any-address-setting.md) | A node with `address = "0.0.0.0"` got no work |
 | [asan-confined](asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
@@ -493,6 +495,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [recovery-without-room](recovery-without-room.md) | A process was not recovered if memory was full for a moment |
 | [recvmmsg-hangs](recvmmsg-hangs.md) | A `recvmmsg` that had timed out was made again |
 | [refused-futex](refused-futex.md) | A long futex wait that Linux refuses was carried out |
+| [refused-lock-waits](refused-lock-waits.md) | An `mlock` that is bound to fail waits for room |
 | [refused-map-strands](refused-map-strands.md) | A failed `MAP_FIXED` stranded a guest |
 | [refused-type-ahead](refused-type-ahead.md) | Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI` |
 | [regrown-from-outside](regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
