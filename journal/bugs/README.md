@@ -681,6 +681,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stand-in-at-new-pipe](stand-in-at-new-pipe.md) | A move opens a named pipe that has replaced the awaited one |
 | [stand-in-lacks-descriptors](stand-in-lacks-descriptors.md) | An open of a named pipe fails with EMFILE during a move |
 | [stand-in-outlives-reader](stand-in-outlives-reader.md) | A reader that has been sent SIGTERM takes a later writer's bytes |
+| [standing-call-unrewound](standing-call-unrewound.md) | An image with a standing call ends a racing process's safety |
 | [start-waits-for-daemon](start-waits-for-daemon.md) | A request for room died with the daemon that had it |
 | [starved-by-owner](starved-by-owner.md) | A guest stayed with its host's busy owner while its home was busy too |
 | [starved-calls](starved-calls.md) | A runner with a small part of the CPU never took up a call again |
@@ -767,6 +768,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [vfork-outruns-cpu-limit](vfork-outruns-cpu-limit.md) | A vfork child on a host has no limit on CPU time |
 | [vfork-parent-outlives-term](vfork-parent-outlives-term.md) | The parent of a `vfork` outlives a fatal signal until its child goes on |
 | [waiter-at-filter-stop](waiter-at-filter-stop.md) | A semaphore's waiter is lost just after a move |
+| [waiter-killed-at-home](waiter-killed-at-home.md) | A waiter that is sent home gets only a guest's memory there |
 | [waiter-scope-unseen](waiter-scope-unseen.md) | A waiter could take a private semaphore for a shared one |
 | [waiting-mapper](waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waiting-thread-gets-no-image](waiting-thread-gets-no-image.md) | A waiting thread stops all later images |

@@ -1,0 +1,20 @@
+/* Two threads race for ever, and have no effect. After two seconds, a third waits in the call that the argument names. */
+#include <immintrin.h>
+
+#include "../programs/check.h"
+
+static void *race(void *unused) {
+    for (unsigned int draw = 0;; burn_cpu(MS)) {
+        _rdrand32_step(&draw);
+        if (draw % 8 == 0) access(draw & 8 ? "/" : "/etc", F_OK);
+    }
+    return unused;
+}
+
+int main(int count UNUSED, char **words) {
+    OK(mkfifo(words[1], 0600));
+    dprintf(STDOUT_FILENO, "%d\n", getpid());
+    start_thread(race, 0), start_thread(race, 0);
+    sleep(2);
+    return strcmp(words[1], "open") ? pause() : open(words[1], O_RDONLY);
+}
