@@ -212,6 +212,15 @@ pub fn descriptor(nr: u64, args: &[u64; 6]) -> Option<i32> {
     CALLS.contains(&(nr as u32)).then_some(args[0] as i32)
 }
 
+/// Whether the call may wait for others until a handler ends it, if that handler has `SA_RESTART` or not.
+pub fn is_ended_by_handler(nr: u64, args: &[u64; 6], handler_restarts: bool) -> bool {
+    const ALWAYS: [u32; 4] = [__NR_pause, __NR_msgrcv, __NR_msgsnd, __NR_semop];
+    const UNLESS_RESTARTED: [u32; 3] = [__NR_wait4, __NR_waitid, __NR_flock];
+    let is_lock = nr == u64::from(__NR_fcntl) && [F_SETLKW, F_OFD_SETLKW].contains(&(args[1] as u32));
+    let is_restartable = is_lock || UNLESS_RESTARTED.contains(&(nr as u32)) || descriptor(nr, args).is_some();
+    ALWAYS.contains(&(nr as u32)) || takes_timeout(nr) || is_restartable && !handler_restarts
+}
+
 /// A wait that was woken without a stop goes on as `restart_syscall`, which works only in the thread that began it.
 /// This names the call itself again. Of those that are not watched, only two go on so: a `poll` without a timeout, and a
 /// futex wait with a deadline. Arguments that would fit both are left alone.

@@ -41,6 +41,8 @@ pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Re
             wait: None,
             is_repeating: false,
             standing_call: None,
+            is_before_wait: false,
+            overtaken: None,
             awaits_timer_signal: false,
             failed_frame: None,
             usage: Default::default(),

@@ -201,10 +201,24 @@ pub struct ThreadImage {
     pub is_repeating: bool,
     /// Set if its deputy thread is still in the call that was wound back. The thread then only waits for the reply.
     pub standing_call: Option<Receipt>,
+    /// It stands at a call that may wait, and takes its next signal inside that.
+    pub is_before_wait: bool,
+    pub overtaken: Option<Overtaken>,
     /// Home has a CPU timer's signal, which the thread must take before its next instruction.
     pub awaits_timer_signal: bool,
     pub failed_frame: Option<FailedFrame>,
     pub usage: Usage,
+}
+
+/// A wait that its thread had entered when a handler ran, but its deputy had not. When the handler returns to it, it is made as
+/// if that signal were still pending. So home's kernel ends it where it would block, and only there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Overtaken {
+    /// The stack pointer and the address of the call.
+    pub place: [u64; 2],
+    pub call: (u64, [u64; 6]),
+    /// The thread is at the call, rather than in a handler, which may never return.
+    pub is_due: bool,
 }
 
 /// A thread's stack had no room for a handler's frame. Linux forces a SIGSEGV on it before its next instruction.

@@ -360,6 +360,8 @@ pub struct Call {
     pub is_return: bool,
     /// After that return, the thread will at once repeat the call that the handler's signal withdrew.
     pub precedes_repeat: bool,
+    /// It is to be made as if a signal were pending: see `Overtaken`.
+    pub is_overtaken: bool,
     /// The process's CPU clock. The call may tell others of that, and so home must never count less.
     pub cpu_ns: u64,
     #[serde(skip)]
@@ -372,7 +374,8 @@ pub struct Occupancy(pub Box<dyn std::fmt::Debug + Send + Sync>);
 
 impl Call {
     pub fn new(tid: Pid, (sequence, withdrawals): (u64, u64), request: Request) -> Self {
-        Self { tid, sequence, withdrawals, request, is_return: false, precedes_repeat: false, cpu_ns: 0, room: None }
+        let (is_return, precedes_repeat, is_overtaken) = Default::default();
+        Self { tid, sequence, withdrawals, request, is_return, precedes_repeat, is_overtaken, cpu_ns: 0, room: None }
     }
 }
 

@@ -355,7 +355,7 @@ impl Loan {
         let at = self.threads.binary_search_by_key(&call.tid, |thread| thread.tid).ok()?;
         let LentThread { slot, write, .. } = &self.threads[at];
         let is_next = slot.sequence_check.clone().admit(call.sequence, call.withdrawals);
-        let is_free = slot.is_idle() && !slot.leads_to_repeat(call);
+        let is_free = slot.is_idle() && !slot.leads_to_repeat(call) && !call.is_overtaken;
         (self.change_count.is_some() && write.is_none() && is_free && is_next).then_some(at)
     }
 

@@ -17,6 +17,7 @@ use roam_stub::code;
 
 use super::at_exit::Owed;
 use super::kills::Kill;
+use super::stops::overtaken::Followed;
 use crate::calls::slot::{PostedCall, Slot};
 use crate::trace::call_name::{CallName, WrongCall};
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
@@ -72,6 +73,7 @@ pub struct Thread {
     /// The same once it is back in.
     pub resumed: Option<Resumed>,
     pub entry: Entry,
+    pub overtaken: Option<Box<Followed>>,
     /// Set while it is in a transfer whose descriptor another thread may close. The other end sees no close until this is dropped.
     pub kept_file: Option<Arc<KeptFile>>,
     /// Set from before it is taken out of an open of a named pipe, until it leaves that call again.
@@ -207,6 +209,7 @@ impl Thread {
             interrupted: None,
             resumed: None,
             entry: Entry::default(),
+            overtaken: None,
             kept_file: None,
             stand_in: None,
             at_exit: Owed::default(),

@@ -44,6 +44,8 @@ pub struct Interrupted {
     pub ends_at_stop: bool,
     /// Such a stop has come while it was saved, and so it ends as soon as it is made again.
     pub has_met_stop: bool,
+    /// It is to be made as if a signal were pending, whose handler has run: see `Overtaken`.
+    pub is_overtaken: bool,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -232,6 +234,7 @@ impl Interrupted {
             whole: None,
             ends_at_stop: false,
             has_met_stop: false,
+            is_overtaken: false,
         }
     }
 
@@ -281,6 +284,7 @@ impl Interrupted {
                 plain,
                 ends_at_stop: transfer.awaits_other_end(),
                 has_met_stop: false,
+                is_overtaken: false,
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
@@ -303,6 +307,7 @@ impl Interrupted {
                 whole,
                 ends_at_stop: result == EINTR,
                 has_met_stop: false,
+                is_overtaken: false,
             }
         })
     }

@@ -310,7 +310,7 @@ impl Body {
                 self.on_reply(tid, sequence, outcome, signals, child).await
             }
             Order::Signals { tid, signals } => {
-                self.withdraw_for_signal(tid).await?;
+                self.withdraw_for_signal(tid, signals.first()).await?;
                 self.deliver(tid, signals).await?;
                 self.release(tid).await
             }

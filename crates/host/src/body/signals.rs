@@ -34,6 +34,7 @@ impl Body {
             self.cut_sleep(tid, &signal)?;
             self.leave_stub(tid)?;
             let registers = tracee.registers()?;
+            self.thread(tid)?.put_overtaken_behind(&registers);
             if self.thread(tid)?.take_wait().is_some() && !futex::restarts(&registers.args(), signal.restarts) {
                 tracee.set_registers(registers.after_call(EINTR))?;
             }
@@ -115,6 +116,10 @@ impl Body {
         }
         let thread = self.thread(tid)?;
         thread.is_repeating = resumes_at.is_some() && resumes_at == thread.withdrawn_at;
+        if let Some(wait) = &mut thread.overtaken {
+            wait.is_due = resumes_at == Some(wait.place);
+            thread.is_repeating |= wait.is_due;
+        }
         let args = [libc::SIG_SETMASK as u64, 0, 0, 8, 0, 0];
         let packet = Packet::with_input(libc::SYS_rt_sigprocmask as u64, args, 1, &bytes_of(&mask));
         self.ask(tid, Request::Packet(packet), Then::ReturnFromSignal)

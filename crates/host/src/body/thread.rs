@@ -8,7 +8,7 @@ use std::rc::Rc;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::image::{FailedFrame, Wait};
+use roam_protocol::image::{FailedFrame, Overtaken, Wait};
 use roam_protocol::sequence::{STANDING, SequenceCounter};
 use roam_protocol::usage::Usage;
 
@@ -34,6 +34,7 @@ pub(super) struct Thread {
     /// It is returning to that call, or to one that a freeze withdrew. Home may have done a part of it, or keep signals back for it,
     /// so it goes there even if it could be answered here.
     pub is_repeating: bool,
+    pub overtaken: Option<Overtaken>,
     /// Its sleeps since a move, a signal or the setting of a timer.
     pub calm_sleeps: u32,
     /// `Signal::next_tick_ns` of its latest SIGALRM. Such a tick does not count as a signal there.
@@ -91,6 +92,7 @@ impl Thread {
             sequence_counter: SequenceCounter::default(),
             withdrawn_at: None,
             is_repeating: false,
+            overtaken: None,
             calm_sleeps: 0,
             next_tick_ns: None,
             told_signal_stack: None,

@@ -154,6 +154,7 @@ impl Process {
         for captured in &mut threads {
             captured.wait = self.wait_to_carry(captured.tid, &mappings)?;
             captured.is_repeating = captured.wait.is_none() && self.thread(captured.tid)?.is_in_call();
+            captured.overtaken = self.thread(captured.tid)?.overtaken.take().map(|followed| followed.wait);
             let tracee = &self.thread(captured.tid)?.tracee;
             sharing::check_thread(tracee, captured, &mappings)?;
             captured.awaits_timer_signal = timer_signals != 0 && timer_signals & !tracee.mask()? != 0;
@@ -393,6 +394,7 @@ impl Process {
             thread.tracee.hold_at_exit(false);
             let unbegun = Interrupted::unbegun(CallName::before(&captured.registers));
             let wait = captured.wait.map(|wait| Interrupted { deadline_ns: wait.deadline_ns, ..unbegun });
+            let wait = wait.or(thread.take_over_wait(captured));
             let saved_call = thread.slot.as_mut().and_then(|slot| slot.saved_call.take());
             thread.interrupted = saved_call.map(|rest| rest.give(&thread.tracee)).transpose()?.flatten().or(wait);
             thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.interrupted.is_some());

@@ -100,7 +100,7 @@ impl Process {
         self.ask_for_room(tid, &call.request)?;
         let fills_bytes = large_reads::bytes_to_fill(&self.thread(tid)?.tracee, &call.request);
         let slot = self.threads.slot(tid)?;
-        let needs_parking = slot.saved_call.is_some() || slot.leads_to_repeat(&call);
+        let needs_parking = slot.saved_call.is_some() || slot.leads_to_repeat(&call) || call.is_overtaken;
         let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();
         match call.request {
             Request::GoHome { reason, .. }
@@ -122,7 +122,7 @@ impl Process {
             }
             Request::Packet(packet) if is_free && slot.has_room_for(&packet) => {
                 if self.may_close(tid, packet.nr(), packet.args()).await {
-                    self.post(tid, call.sequence, packet)?
+                    self.post(tid, call.sequence, packet, false)?
                 }
             }
             _ => {
@@ -149,7 +149,8 @@ impl Process {
         let slot = self.threads.slot(tid)?;
         let may_begin = !is_held && !slot.waits_for_budget();
         let leads_to_repeat = slot.waiting.as_ref().is_some_and(|call| slot.leads_to_repeat(call));
-        let Some(Call { sequence, request, precedes_repeat, room: _room, .. }) = slot.waiting.take_if(|_| may_begin)
+        let Some(Call { sequence, request, precedes_repeat, is_overtaken, room: _room, .. }) =
+            slot.waiting.take_if(|_| may_begin)
         else {
             if slot.posted.is_none() && slot.is_oversized() {
                 slot.resize(&tracee, 0).await?;
@@ -184,10 +185,14 @@ impl Process {
         if leads_to_repeat && self.await_repeat(tid, sequence, &packet, precedes_repeat).await? {
             return Ok(());
         }
-        if self.may_close(tid, packet.nr(), packet.args()).await { self.post(tid, sequence, packet) } else { Ok(()) }
+        if self.may_close(tid, packet.nr(), packet.args()).await {
+            self.post(tid, sequence, packet, is_overtaken)
+        } else {
+            Ok(())
+        }
     }
 
-    fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
+    fn post(&mut self, tid: Pid, sequence: u64, packet: Packet, is_overtaken: bool) -> anyhow::Result<()> {
         if self.dies_instead(tid, packet.nr()) {
             return Ok(());
         }
@@ -206,12 +211,13 @@ impl Process {
         tracing::trace!(%tid, call = table::name(nr), ?args);
         let (is_resumed, is_repeated) = (slot.saved_call.is_some(), slot.stop_awaiting_repeat());
         // The thread is put inside the call before it can take a signal.
-        if is_resumed || is_repeated {
+        if is_resumed || is_repeated || is_overtaken {
             let mut registers = Registers { rax: nr, rip: code::serving(), ..slot.idle(thread.tracee.registers()?) };
             registers.set_args(args);
             thread.tracee.set_registers(registers)?;
             let rest = slot.saved_call.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
-            thread.interrupted = Some(rest.flatten().unwrap_or(Interrupted::unbegun(CallName::new(nr, args))));
+            let rest = rest.flatten().unwrap_or(Interrupted::unbegun(CallName::new(nr, args)));
+            thread.interrupted = Some(Interrupted { is_overtaken, ..rest });
         }
         thread.note_posted_call();
         if !is_resumed {
@@ -238,7 +244,7 @@ impl Process {
             && let Some(call) =
                 self.threads.slot(tid)?.posted.take_if(|call| call.packet.nr() == libc::SYS_write as u64)
         {
-            return self.post(tid, call.sequence, call.packet);
+            return self.post(tid, call.sequence, call.packet, false);
         }
         self.finish(tid, result, Vec::new()).await?;
         if self.threads.slot(tid)?.is_oversized() {

@@ -13,6 +13,7 @@ mod foreground;
 mod leak_checks;
 mod links;
 pub mod masks;
+pub mod overtaken;
 mod parking;
 mod portals;
 mod priorities;
@@ -144,6 +145,7 @@ impl Process {
                     }
                     self.show_own_mask(tid, registers.orig_rax, &registers.args())?;
                 }
+                self.thread(tid)?.follow_to_overtaken()?;
                 self.proceed(tid, 0)
             }
             Status::Syscall => self.on_call_exit(tid).await,
@@ -216,6 +218,8 @@ impl Process {
         if signal != 0 && disposition.action == Action::Handle {
             self.thread(tid)?.leaving.enter_handler(&tracee)?;
             self.thread(tid)?.await_frame()?;
+            // This handler may return to the same place, and owes that call nothing.
+            self.thread(tid)?.overtaken = None;
         }
         if signal == libc::SIGCHLD && disposition.action == Action::Handle {
             tracee.set_signal_info(self.with_time_away(tracee.signal_info()?))?;
@@ -285,9 +289,13 @@ impl Process {
         let (is_followed_for_masks, thread) =
             (self.is_followed_for_masks(tid) || self.may_wake_unseen(tid), self.thread(tid)?);
         let needs_finishing = !thread.at_exit.is_empty() || thread.tracee.is_mask_lifted();
-        // No filter shows the wait that follows the attaching of a leak check, or a `sigaltstack`.
-        let is_unfiltered = thread.attached.is_some() || thread.for_empty_stack.is_some();
+        // No filter shows the wait that follows the attaching of a leak check, a `sigaltstack`, or a handler's return.
+        let is_unfiltered = thread.attached.is_some() || thread.for_empty_stack.is_some() || thread.overtaken.is_some();
         let is_traced = (is_followed_for_masks || thread.leaving.is_rewound() || is_unfiltered) && !thread.is_held();
+        // To the call, that is a pending signal.
+        if thread.resumed.as_ref().is_some_and(|resumed| resumed.rest.is_overtaken) {
+            thread.tracee.interrupt()?;
+        }
         if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_traced {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }

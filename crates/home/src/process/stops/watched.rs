@@ -3,6 +3,7 @@
 use roam_abi::cpu::{PAGE, Registers, bytes_of, words_of};
 use roam_abi::table::{self, Route};
 use roam_abi::{filter, waits};
+use roam_image::interrupted::after_handler;
 use roam_os::clock::monotonic_ns;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
@@ -286,7 +287,11 @@ impl Process {
             return self.release(tid).await;
         }
         let thread = self.thread(tid)?;
-        let go = thread.resumed.as_ref().map(|it| LaterGo { done_before: it.rest.done, wider_mask: it.wider_mask });
+        let go = thread.resumed.as_ref().map(|it| LaterGo {
+            done_before: it.rest.done,
+            wider_mask: it.wider_mask,
+            is_overtaken: it.rest.is_overtaken,
+        });
         leave_resumed_call(thread)?;
         if thread.for_empty_stack.is_some() {
             Box::pin(thread.take_back_unused_stack()).await?;
@@ -316,7 +321,7 @@ impl Process {
     }
 
     async fn go_on_from_exit(&mut self, tid: Pid, go: Option<LaterGo>) -> anyhow::Result<()> {
-        let (was_native, LaterGo { done_before, wider_mask }) = (go.is_none(), go.unwrap_or_default());
+        let (was_native, LaterGo { done_before, wider_mask, is_overtaken }) = (go.is_none(), go.unwrap_or_default());
         let tracee = self.thread(tid)?.tracee.clone();
         let thread = self.thread(tid)?;
         if let Some(mut kill) = thread.kill.take()
@@ -337,7 +342,12 @@ impl Process {
         }
         let thread = self.thread(tid)?;
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
-        let interrupted = thread.interruption(&registers, thread.entry).filter(|_| !thread.is_idling(&registers));
+        let mut interrupted = thread.interruption(&registers, thread.entry).filter(|_| !thread.is_idling(&registers));
+        if let Some(result) = after_handler(registers.result(), false)
+            && interrupted.take_if(|_| is_overtaken).is_some()
+        {
+            tracee.set_registers(Registers { rax: result as u64, ..registers.outside_call() })?;
+        }
         thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
         thread.leaving.wider_mask = interrupted.and(wider_mask);
         match interrupted {
@@ -360,6 +370,7 @@ impl Process {
 struct LaterGo {
     done_before: u64,
     wider_mask: Option<WiderMask>,
+    is_overtaken: bool,
 }
 
 fn leave_resumed_call(thread: &mut Thread) -> std::io::Result<()> {

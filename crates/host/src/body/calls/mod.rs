@@ -11,6 +11,7 @@ pub(super) mod futex;
 mod large;
 mod limits;
 mod mappings;
+mod overtaking;
 mod populating;
 pub(super) mod reads;
 pub(super) mod rehearsals;
@@ -162,6 +163,7 @@ impl Body {
             self.thread(tid)?.state = State::Notified(id);
         }
         tracing::trace!(%tid, call = table::name(nr), ?args);
+        self.thread(tid)?.overtaken.take_if(|wait| wait.is_due && wait.call != (nr, args));
         if !native {
             return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
         }
@@ -408,11 +410,13 @@ impl Body {
         let thread = self.thread(tid)?;
         let is_return = thread.call().is_some_and(|call| matches!(call.then, Then::ReturnFromSignal));
         let precedes_repeat = thread.is_repeating && is_return;
+        let is_overtaken = thread.overtaken.is_some_and(|wait| wait.is_due)
+            && thread.call().is_some_and(|call| matches!(call.then, Then::Unpack(_)));
         let cpu_ns = self.meter(|meter| meter.cpu_ns());
         if matches!(call.request, Request::Access(..)) {
             self.accessed_at_ns = cpu_ns;
         }
-        self.session.send_call(self.handle.epoch, Call { is_return, precedes_repeat, cpu_ns, ..call });
+        self.session.send_call(self.handle.epoch, Call { is_return, precedes_repeat, is_overtaken, cpu_ns, ..call });
         self.log.strike_at_random(sequence)
     }
 
@@ -547,6 +551,7 @@ impl Body {
 
     /// Ends the thread's call with `result`, unless its registers are already as they should be.
     async fn finish(&mut self, tid: Pid, result: Option<i64>, signals: Vec<Signal>) -> anyhow::Result<()> {
+        self.thread(tid)?.overtaken.take_if(|wait| wait.is_due && result.is_some());
         if result.is_some() && signals.is_empty() {
             self.raise_timers_after_call(tid);
         }
@@ -571,7 +576,7 @@ impl Body {
     }
 
     /// Notes where the call was made, to know the return to it from the handler.
-    pub(super) async fn withdraw_for_signal(&mut self, tid: Pid) -> anyhow::Result<()> {
+    pub(super) async fn withdraw_for_signal(&mut self, tid: Pid, first: Option<&Signal>) -> anyhow::Result<()> {
         let is_in_call = self.thread(tid)?.call().is_some_and(Outstanding::is_call);
         self.park_for_handler(tid).await?;
         self.withdraw_call(tid, true).await?;
@@ -580,7 +585,7 @@ impl Body {
             let registers = self.tracee(tid)?.registers()?;
             self.thread(tid)?.withdrawn_at = Some([registers.rsp, registers.rip]);
         }
-        Ok(())
+        first.map_or(Ok(()), |signal| self.note_overtaking(tid, signal, is_in_call))
     }
 
     /// Parks each thread as if it had not yet made its unanswered call. Home carries out only those of the `standing` threads.

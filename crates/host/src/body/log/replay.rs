@@ -589,7 +589,11 @@ impl Body {
             match numbers {
                 _ if self.threads.get(&tid).is_none_or(|thread| thread.call().is_none()) => {}
                 // Home lets it in only if it had not had it.
-                Some(numbers) => self.session.send_call(self.handle.epoch, Call::new(tid, numbers, request)),
+                Some(numbers) => {
+                    // It may have been waiting there for long.
+                    self.thread(tid)?.overtaken.take_if(|wait| wait.is_due);
+                    self.session.send_call(self.handle.epoch, Call::new(tid, numbers, request))
+                }
                 None => self.send_call(tid, request)?,
             }
         }

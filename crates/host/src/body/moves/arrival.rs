@@ -213,7 +213,7 @@ impl Body {
             }
             let (runner, new) = (self.session.runner.clone(), self.thread(captured.tid)?);
             (new.unfinished, new.rseq) = (captured.wait.map(Unfinished::Wait), captured.rseq);
-            new.is_repeating = captured.is_repeating;
+            (new.is_repeating, new.overtaken) = (captured.is_repeating, captured.overtaken);
             (new.awaits_timer_signal, new.failed_frame) = (captured.awaits_timer_signal, captured.failed_frame);
             runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
             self.take_over_call(captured)?;

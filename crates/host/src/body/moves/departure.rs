@@ -185,6 +185,7 @@ impl Body {
             let (captured, results) = thread::capture(&self.tracee(tid)?, tid, script).await?;
             self.record_usage(tid, &query, &results)?;
             let own = self.thread(tid)?;
+            let is_before_wait = own.is_before_wait(&captured.registers, false);
             let is_empty = own.lacks_empty_signal_stack && captured.signal_stack == DISABLED;
             threads.push(ThreadImage {
                 signal_stack: if is_empty { EMPTY } else { captured.signal_stack },
@@ -192,6 +193,8 @@ impl Body {
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
                 is_repeating: own.is_repeating,
                 standing_call: own.call().map(Outstanding::receipt).transpose()?,
+                is_before_wait,
+                overtaken: own.overtaken,
                 usage: own.usage(),
                 awaits_timer_signal: own.awaits_timer_signal,
                 failed_frame: own.failed_frame,
