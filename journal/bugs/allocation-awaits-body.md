@@ -7,4 +7,6 @@ If the guest's own parent has that memory as a shared mapping, it takes 20 s. On
 
 **Cause.** The call waits for room by way of a return, so the guest has to fit too, though only the file has to be at home.
 
-**Open.** `tests/cases/allocation-awaits-body` shows it, and is expected to fail.
+**Fix.** Such a guest makes the call from away again, [as is told here](allocation-brings-death.md).
+
+**Test.** `tests/cases/allocation-awaits-body`.

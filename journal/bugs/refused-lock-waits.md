@@ -7,4 +7,6 @@ The call had not returned after 50 s. At 1505b09d it gives ENOMEM at once.
 
 **Cause.** Only a process at home has its limit looked at (`populated_bytes`). For a guest, `bytes_to_fill` takes all that the host names.
 
-**Open.** `tests/cases/refused-lock-waits` shows it, and is expected to fail.
+**Fix.** Both ask `may_lock`. That also looks for `CAP_IPC_LOCK`, which a process of root's job may have dropped. The guest still comes home for the call, but needs room only for itself.
+
+**Test.** `tests/cases/refused-lock-waits`.

@@ -301,12 +301,16 @@ impl Session {
             }
             self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get(), received: bytes.received() });
             self.tell_passed();
-            let reports = self.reports();
-            if !reports.is_empty() && !self.is_lapsed() {
-                self.outbox.send(ToHome::Reports(reports));
-                self.slots.borrow().values().for_each(|slot| slot.tell_title(self));
-            }
+            self.tell_reports();
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
+        }
+    }
+
+    pub fn tell_reports(&self) {
+        let reports = self.reports();
+        if !reports.is_empty() && !self.is_lapsed() {
+            self.outbox.send(ToHome::Reports(reports));
+            self.slots.borrow().values().for_each(|slot| slot.tell_title(self));
         }
     }
 

@@ -52,6 +52,16 @@ impl Process {
             None => Ok(()),
         }
     }
+
+    /// What a call for which a process comes home will add to it. Many programs offer far more room than their input takes.
+    pub fn bytes_to_fill(&self, thread: &Tracee, request: &Request) -> u64 {
+        let Request::GoHome { buffer: Some(EmptyBuffer { nr, descriptor, bytes }), .. } = *request else { return 0 };
+        match nr as i64 {
+            libc::SYS_mlock | libc::SYS_mlock2 if !self.may_lock(thread, bytes) => 0,
+            libc::SYS_fallocate | libc::SYS_mlock | libc::SYS_mlock2 => bytes,
+            _ => bytes.min(Transfer::new(thread, nr, [descriptor, 0, 0, 0, 0, 0]).bytes_at_hand()),
+        }
+    }
 }
 
 fn reply_bytes(thread: &Tracee, request: &Request) -> u64 {
@@ -60,14 +70,5 @@ fn reply_bytes(thread: &Tracee, request: &Request) -> u64 {
             packet.size().min(Transfer::new(thread, packet.nr(), *packet.args()).bytes_at_hand())
         }
         _ => 0,
-    }
-}
-
-/// What a call for which a process comes home will add to it. Many programs offer far more room than their input takes.
-pub fn bytes_to_fill(thread: &Tracee, request: &Request) -> u64 {
-    let Request::GoHome { buffer: Some(EmptyBuffer { nr, descriptor, bytes }), .. } = *request else { return 0 };
-    match nr as i64 {
-        libc::SYS_fallocate | libc::SYS_mlock | libc::SYS_mlock2 => bytes,
-        _ => bytes.min(Transfer::new(thread, nr, [descriptor, 0, 0, 0, 0, 0]).bytes_at_hand()),
     }
 }

@@ -98,7 +98,8 @@ impl Process {
             }
         }
         self.ask_for_room(tid, &call.request)?;
-        let fills_bytes = large_reads::bytes_to_fill(&self.thread(tid)?.tracee, &call.request);
+        let tracee = self.thread(tid)?.tracee.clone();
+        let fills_bytes = self.bytes_to_fill(&tracee, &call.request);
         let slot = self.threads.slot(tid)?;
         let needs_parking = slot.saved_call.is_some() || slot.leads_to_repeat(&call) || call.is_overtaken;
         let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();

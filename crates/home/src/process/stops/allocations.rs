@@ -7,11 +7,12 @@ use std::ops::Range;
 use roam_abi::cpu::{PAGE, Registers, USER_END};
 use roam_abi::filter::{self, LARGE_ALLOCATION_BYTES, LARGE_READ_BYTES};
 use roam_os::maps::{self, Index, Region};
-use roam_os::procfs::{self, Stat};
+use roam_os::procfs::{self, Fields, Stat};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, EmptyBuffer, Request};
 use roam_protocol::ranges::{self, Ranges};
+use rustix::thread::CapabilitySet;
 
 use crate::files::Files;
 use crate::process::Process;
@@ -86,13 +87,19 @@ impl Process {
 
     /// What `mlock` or `MADV_POPULATE_WRITE` would add to home. One that is bound to fail need not wait.
     fn populated_bytes(&self, thread: &Tracee, nr: u64, start: u64, len: u64) -> u64 {
-        let may_lock = || procfs::limits(thread.tid(), [libc::RLIMIT_MEMLOCK]).is_ok_and(|[limit]| len <= limit.soft);
-        let is_allowed = || nr == libc::SYS_madvise as u64 || self.job.spec.uid == 0 || may_lock();
+        let is_allowed = || nr == libc::SYS_madvise as u64 || self.may_lock(thread, len);
         if len < LARGE_READ_BYTES || start >= USER_END || !is_allowed() {
             return 0;
         }
         let range = start..start + len.min(USER_END - start);
         new_bytes(&self.job.files, thread, &[range], |region| region.protection & libc::PROT_WRITE != 0)
+    }
+
+    /// A job's user has `CAP_IPC_LOCK` in a user namespace too, where it does not count.
+    pub fn may_lock(&self, thread: &Tracee, bytes: u64) -> bool {
+        let is_capable = |status: Fields| status.number("CapEff", 16) & CapabilitySet::IPC_LOCK.bits() != 0;
+        self.job.spec.uid == 0 && Fields::of(thread.tid(), "status").is_ok_and(is_capable)
+            || procfs::limits(thread.tid(), [libc::RLIMIT_MEMLOCK]).is_ok_and(|[limit]| bytes <= limit.soft)
     }
 
     /// What an `fallocate` would add to home. If that is much, the file counts as the process's memory from now on.
@@ -119,7 +126,10 @@ impl Process {
                 let bytes = new_bytes(&self.job.files, &thread.tracee, &filled, |region| region.shared);
                 (bytes, "it reads much into shared memory")
             }
-            libc::SYS_fallocate => (self.allocated_in_file(&thread.tracee, args), Recall::ALLOCATES),
+            libc::SYS_fallocate if self.adds_little_to_home() => {
+                let bytes = self.allocated_in_file(&thread.tracee, args);
+                (if bytes > 0 && self.placing.could_fit_home(bytes) { bytes } else { 0 }, Recall::ALLOCATES)
+            }
             _ => return call,
         };
         // One that is too large for home would end there, though what it fills may well fit.
@@ -128,6 +138,11 @@ impl Process {
         }
         let buffer = Some(EmptyBuffer { nr, descriptor: args[0], bytes });
         Call { request: Request::GoHome { reason: reason.to_owned(), is_call: true, buffer }, ..call }
+    }
+
+    /// One that has waited in vain comes home without room, so its own memory must not matter. Another thread could add to that.
+    fn adds_little_to_home(&self) -> bool {
+        self.threads.len() == 1 && self.record.resident_bytes() < LARGE_READ_BYTES
     }
 }
 

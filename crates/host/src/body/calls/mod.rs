@@ -25,7 +25,7 @@ use super::log::Log;
 use std::ops::Range;
 
 use anyhow::bail;
-use roam_abi::filter::populated_range;
+use roam_abi::filter::{LARGE_READ_BYTES, populated_range};
 use roam_abi::table::{self, Duty, Route};
 use roam_abi::{queues, waits};
 use roam_faults::Bug;
@@ -179,6 +179,10 @@ impl Body {
         }
         if self.looks_past_open(&notice) {
             return self.await_deputy(tid, notice);
+        }
+        // Home decides by the body's size where this is made.
+        if nr == libc::SYS_fallocate as u64 && args[3] >= LARGE_READ_BYTES {
+            self.session.tell_reports();
         }
         let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();
         let duty = match table::route(nr, &args) {
