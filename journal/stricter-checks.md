@@ -131,3 +131,21 @@ A model that wrote none of these five changes read them against the code and the
 Home let go within 5 s of the job's end, and the host with its runner, after 24 to 36 s.
 
 **One thing is no longer seen.** The subtraction has no bound, so a daemon that locked its program again and again, or never let go, would pass. No test checks the manual's 30 MB.
+
+## Ctrl-C for 300 shells
+1505b09d took two forms out of `signals-for-held`. ee540140 put them back, with a wait until all 300 commands run, and rewrote `ctrl-c-misses-shells-child`. A model that wrote neither change compared both with 8b984cf8.
+
+**The wait is justified.** A shell that is inside its fork loses the signal natively too, so the old forms could fail with a faultless roam. The count, the 10 s and the demand that nothing is left are unchanged.
+
+**Alone, `signals-for-held` is weaker.** It passed its one run with 1505b09d, which has the bug. `ctrl-c-misses-shells-child` failed there, in 12 of 12 shells that use `vfork`, which the old forms caught in only 4 of 33 runs.
+
+**Together they are stricter for that bug, but one thing is no longer seen:** a Ctrl-C for hundreds of shells that are still starting, or leaving for a host. The new case has twelve shells and one node.
+
+| with ee540140 | result |
+|---|---|
+| `signals-for-held` | passed 15 of 15, 12 of them two at a time on four cores |
+| `ctrl-c-misses-shells-child` | passed 24 of 24, 21 of them three at a time on four cores |
+| `signals-for-held` as at 8b984cf8 | passed 4 of 4 |
+| its forms with shells, and Ctrl-C after 1 s | 7 of 8 jobs left nothing. One, confined, left 2 processes, which may be the native race |
+
+`ctrl-c-misses-shells-child` waits a fixed 0.4 s, so a shell that gets a turn just then could still meet the native race. No run did.

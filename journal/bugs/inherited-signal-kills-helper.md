@@ -8,3 +8,5 @@ Likewise `mkdir` gives 138, and a worker that prints a line before it sets its h
 **Cause.** The first child of a process that catches up inherits the signal, and takes it before its first effect. Natively that child had ended, or had set its handler, long before the signal was sent.
 
 **Open.** `tests/cases/inherited-signal-kills-helper` shows it, and is expected to fail.
+
+Children that inherit only SIGINT and SIGQUIT leave the form with `trap : INT`: `tests/cases/ctrl-c-kills-helper`.
