@@ -111,6 +111,10 @@ impl Process {
     pub async fn consider_image(&mut self) -> anyhow::Result<()> {
         self.tell_of_unwritten_logs();
         self.sweep_pinned_files();
+        // It could not be rewound to an image in which a call stands.
+        let is_safer_as_it_is =
+            self.recovery.start.as_ref().is_some_and(|start| start.log.effects().relies_on_origin())
+                && !self.visible_waiters().is_empty();
         let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return Ok(()) };
         let (report, period, waited) = (body.report.get(), start.schedule.period, start.schedule.last_tried.elapsed());
         start.schedule.next_check = Instant::now() + period / CHECKS_PER_PERIOD;
@@ -121,7 +125,7 @@ impl Process {
         let is_urgent =
             start.log.has_gap() || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes) || lacks_a_copy;
         let needs_relief = start.files.burden.is_some();
-        let is_time = computed >= period && waited >= start.schedule.pause();
+        let is_time = computed >= period && waited >= start.schedule.pause() && !is_safer_as_it_is;
         let is_early = start.early_image_at().is_some_and(|at| at <= Instant::now());
         let is_due = needs_relief || is_early || is_time || is_urgent && waited >= period / 20;
         // One that waits for a core or for memory is not getting any further, so it needs an image only in place of a lost one.

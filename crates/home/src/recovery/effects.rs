@@ -164,6 +164,10 @@ impl Effects {
         self.stored.latest_effect.filter(|_| self.is_racing()).and_then(|at| self.opened_at.max(Some(at)))
     }
 
+    pub fn relies_on_origin(&self) -> bool {
+        self.is_racing() && self.origin().is_some()
+    }
+
     /// For `roam why`.
     pub fn prospect(&self) -> Option<String> {
         let words = match self.stored.latest_effect {
