@@ -11,5 +11,8 @@ If the wait begins before the first early image, or is a `msgrcv`, it was lost a
 ## Cause
 `Process::origin` gives none for an image that has a standing call. That image replaces one that had an origin, and so does each later one while the wait lasts.
 
-## State
-Open. `tests/cases/standing-call-unrewound` shows it, and is expected to fail.
+## Fix
+While such a process can be rewound, it gets no regular image during the wait. So a crash costs its work since the last one. An image that is urgent is still taken.
+
+## Test
+`tests/cases/standing-call-unrewound`. The forms that 1505b09d lost too are left (`early-wait-unrewound`, which is expected to fail).

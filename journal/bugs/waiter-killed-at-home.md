@@ -14,5 +14,9 @@ A guest had a thread in the open of a named pipe when its only host shut down. I
 ## Cause
 By reading: `runner_for_waits` puts it under home's own runner for as long as the wait lasts. There it has the limits of a guest, and nothing makes it a process again when it meets them.
 
+## What was tried
+Bringing it home for real once its runner pauses it. A return on one machine needs its memory twice, so both rows then ended by SIGPWR.
+The change that brought this stays, since without it a shutdown loses a waiter's messages and bytes, which is worse.
+
 ## State
 Open. `tests/cases/waiter-killed-at-home` shows it, and is expected to fail.

@@ -1,4 +1,5 @@
-/* Two threads race for ever, and have no effect. After two seconds, a third waits in the call that the argument names. */
+/* Two threads race for ever, and have no effect. A third waits in the call that the argument names: after two seconds, or at once if
+   there is a second argument. */
 #include <immintrin.h>
 
 #include "../programs/check.h"
@@ -11,10 +12,10 @@ static void *race(void *unused) {
     return unused;
 }
 
-int main(int count UNUSED, char **words) {
+int main(int count, char **words) {
     OK(mkfifo(words[1], 0600));
     dprintf(STDOUT_FILENO, "%d\n", getpid());
     start_thread(race, 0), start_thread(race, 0);
-    sleep(2);
+    sleep(count > 2 ? 0 : 2);
     return strcmp(words[1], "open") ? pause() : open(words[1], O_RDONLY);
 }
