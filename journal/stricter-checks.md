@@ -149,3 +149,16 @@ Home let go within 5 s of the job's end, and the host with its runner, after 24 
 | its forms with shells, and Ctrl-C after 1 s | 7 of 8 jobs left nothing. One, confined, left 2 processes, which may be the native race |
 
 `ctrl-c-misses-shells-child` waits a fixed 0.4 s, so a shell that gets a turn just then could still meet the native race. No run did.
+
+## Cases that had acted on a missed flag
+[A miss is now owed](bugs/rewound-file-appears.md), so in five cases a second thread waits for the flag. A model that had not changed them read and ran them.
+
+| case | verdict | with its bug |
+|---|---|---|
+| `rewound-after-rename` | as strict: the rename still comes between the rewinding and the new input | fails at b1890f55 |
+| `rewound-append-hides-write` | as strict: store, append, write and load keep their order | fails at b1890f55, and at 8b984cf8 in its round with the append |
+| `rewound-stored-file-grows` | as strict: the store now follows the mark, and the append still follows both | fails at eaf5f576. Neither b1890f55 nor 8b984cf8 had the bug |
+| `rewound-stored-file-written` | stricter: it now waits for the store | still fails |
+| `rewound-beside-growing-log` | was a little weaker: its third round went on if the child never wrote. That now fails | still fails, and so does its third round alone |
+
+The old forms also demanded that a process outlive a flag which it had missed. That is given up, and `rewound-after-wait` shows the worst of the cost.
