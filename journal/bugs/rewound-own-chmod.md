@@ -6,4 +6,6 @@
 
 **Cause.** `Part::Rights` waives the whole status, though it changes only the mode, the owners and the time of change.
 
-**Open.** `tests/cases/rewound-own-chmod` shows it. It passes at 1505b09d.
+**Fix.** It waives only those three.
+
+**Test.** `tests/cases/rewound-own-chmod`.

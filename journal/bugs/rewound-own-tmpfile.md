@@ -6,4 +6,6 @@
 
 **Cause.** `follow_input` calls `waive_under` with the path of each open for writing. With `O_TMPFILE` that is the folder's.
 
-**Open.** `tests/cases/rewound-own-tmpfile` shows it. It passes at 1505b09d.
+**Fix.** Such an open waives only the misses of that very path, since all that it can have done is to make the file.
+
+**Test.** `tests/cases/rewound-own-tmpfile`.

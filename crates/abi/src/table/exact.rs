@@ -225,6 +225,12 @@ impl Status {
         let contents = matches!(u32::from(mode) & S_IFMT, S_IFREG | S_IFLNK).then_some(Contents { len, names, times });
         Some(Self { device, inode, mode, owners: at(offset!(st_uid, stx_uid))?, contents })
     }
+
+    /// What no `chmod` or `chown` changes.
+    pub fn without_rights(self) -> Self {
+        let contents = self.contents.map(|it| Contents { times: [it.times[0], (0, 0)], ..it });
+        Self { mode: 0, owners: 0, contents, ..self }
+    }
 }
 
 /// Whether, after this call, the position of its descriptor no longer tells what has been read.

@@ -148,8 +148,7 @@ impl Process {
         let owed = &mut self.program.owed_inputs;
         if !open.only_reads(args) {
             version.inspect(|file| owed.waive(file.identity, Part::Bytes));
-            // It may have made a file that it had missed.
-            path.iter().chain(&name).filter(|_| is_plain).for_each(|path| owed.findings.waive_under(path));
+            path.iter().chain(&name).filter(|_| is_plain).for_each(|path| owed.findings.waive_misses(path));
             return Ok(());
         }
         // A program that asks `lstat` first does not read what is no longer a link.

@@ -63,6 +63,8 @@ pub struct OwedFindings {
     missed: HashSet<Question>,
     /// The files that the process has changed or renamed itself.
     waived: HashSet<Identity>,
+    /// Those of which it has set the mode or the owners.
+    waived_rights: HashSet<Identity>,
 }
 
 impl Question {
@@ -134,6 +136,7 @@ impl Findings {
     pub fn owe(self, mut earlier: OwedFindings) -> OwedFindings {
         if earlier.is_empty() {
             earlier.waived.clear();
+            earlier.waived_rights.clear();
         }
         for (question, mut runs) in self.answers {
             runs.extend(earlier.answers.remove(&question).unwrap_or_default());
@@ -169,8 +172,14 @@ impl OwedFindings {
 
     /// The second run has found a file. Returns false if the first had found something else.
     pub fn settle(&mut self, question: &Question, status: Option<Status>) -> bool {
-        let is_waived = status.is_some_and(|it| self.waived.contains(&Identity { device: it.device, inode: it.inode }));
-        self.take(question).is_none_or(|before| is_waived || before == Finding::File(status))
+        let Some(before) = self.take(question) else { return true };
+        match (before, status.map(|now| (now, Identity { device: now.device, inode: now.inode }))) {
+            (_, Some((_, file))) if self.waived.contains(&file) => true,
+            (Finding::File(Some(before)), Some((now, file))) if self.waived_rights.contains(&file) => {
+                before.without_rights() == now.without_rights()
+            }
+            _ => before == Finding::File(status),
+        }
     }
 
     fn take(&mut self, question: &Question) -> Option<Finding> {
@@ -189,6 +198,22 @@ impl OwedFindings {
         if !self.is_empty() && self.waived.len() < MOST_PATHS {
             self.waived.insert(file);
         }
+    }
+
+    pub fn waive_rights(&mut self, file: Identity) {
+        if !self.is_empty() && self.waived_rights.len() < MOST_PATHS {
+            self.waived_rights.insert(file);
+        }
+    }
+
+    /// The process may have made this file itself.
+    pub fn waive_misses(&mut self, made: &Path) {
+        self.answers.retain(|question, runs| {
+            if question.path == made {
+                runs.retain(|(finding, _)| *finding != Finding::Nothing);
+            }
+            !runs.is_empty()
+        });
     }
 
     pub fn waive_under(&mut self, changed: &Path) {

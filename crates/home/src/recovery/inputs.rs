@@ -97,12 +97,12 @@ impl OwedInputs {
 
     /// The process is changing this file itself, which is no loss to it.
     pub fn waive(&mut self, file: Identity, part: Part) {
-        self.findings.waive(file);
         match part {
-            Part::Rights => return,
+            Part::Rights => return self.findings.waive_rights(file),
             Part::Times => self.mapped.waive_times(file),
             Part::Bytes => self.mapped.waive(file),
         }
+        self.findings.waive(file);
         self.reads.retain(|read| read.version.identity != file);
         self.paths.0.retain(|_, input| input.version.identity != file);
     }
