@@ -6,4 +6,7 @@
 
 **Cause.** Any new writer counts as a change, and a file of over 1 MB has no copy that could show otherwise.
 
+**Why the fix stays.** Without it, such a process loads another's store and ends with status 0, which is worse. inotify does not say whether a writer has stored.
+To tell would take a hash of each page, and a copy of each page before the process first stores to it. That was not tried.
+
 **Open.** `tests/cases/rewound-beside-opener` shows it. It passes at 1505b09d.

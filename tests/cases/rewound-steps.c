@@ -47,6 +47,14 @@ static void *scratch_when_due(void *nothing) {
     return close(open(".", O_TMPFILE | O_RDWR, 0600)) ? nothing : rename_when_due(nothing);
 }
 
+static _Atomic int has_found;
+
+static void *find_go(void *nothing) {
+    await("go", NULL);
+    has_found = 1;
+    return idle(nothing);
+}
+
 static void *log_when_due(void *nothing) {
     await("due", NULL);
     return system("echo more >>log") ? nothing : idle(nothing);
@@ -119,6 +127,11 @@ int main(int count, char **words) {
         case 'A':
             while (access("go", F_OK)) await(".", "input");
             break;
+        case 'J': pthread_create(&(pthread_t){0}, NULL, find_go, NULL); break;
+        case 'D':
+            for (int is_missing = access("go", F_OK); is_missing && !has_found;) await(".", NULL);
+            break;
+        case '?': strcpy(text, access("go", F_OK) ? "first" : "other"); break;
         case 'K': pthread_create(&(pthread_t){0}, NULL, scratch_when_due, NULL); break;
         case 'Y': pthread_create(&(pthread_t){0}, NULL, chmod_when_due, NULL); break;
         case 'C': bad = chmod("input", 0600); break;

@@ -97,7 +97,7 @@ impl Process {
             true if was_owed => findings.add(&question, Finding::Nothing, 1),
             true => findings.note_miss(tid, &question),
             false => {
-                findings.end_wait(tid, &question);
+                findings.end_wait(&question);
                 if asks_about_file(nr, args) {
                     findings.add(&question, Finding::File(status), 1);
                 }

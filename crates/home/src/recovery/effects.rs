@@ -254,8 +254,10 @@ impl Effects {
 
     pub fn note_input(&mut self, tid: Pid, path: &Path, name: &Path, version: Version) {
         self.judge("the opening of a file that has changed", |footprint| {
-            if !footprint.inputs.include(path) {
-                footprint.findings.go_on(tid);
+            if footprint.inputs.include(path) {
+                footprint.findings.come_round(tid, version.identity);
+            } else {
+                footprint.findings.go_on(tid, Some(version.identity));
             }
             footprint.latest_effect.is_none() && !footprint.inputs.add(path, name, version)
         });
@@ -343,7 +345,7 @@ impl Footprint {
             Request::Packet(packet) if packet.has_buffer_in_place() => Verdict::Effect,
             Request::Packet(packet) => self.judge_call(pid, tid, packet),
             Request::Clone { flags } => {
-                self.findings.go_on(tid);
+                self.findings.go_on(tid, None);
                 harmless_if(flags & THREAD == THREAD)
             }
             Request::Access(access, _) => harmless_if(self.may_access(access)),

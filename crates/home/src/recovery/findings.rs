@@ -4,8 +4,9 @@
 //! A file that has gone may be a flag that comes back. So the process may go on asking for it, but have no effect meanwhile.
 //!
 //! A thread that misses a file may be waiting for it. So a miss is owed only once that thread has *gone on*, by opening a
-//! new input or starting a thread.
+//! new input or starting a thread. If it then misses the file and opens that input again, the open was part of its wait.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::OsString;
 use std::hash::{Hash, Hasher};
@@ -49,9 +50,13 @@ pub enum Finding {
 pub struct Findings {
     answers: HashMap<Question, Runs>,
     /// What each thread has missed since it last went on, and how often.
-    misses: HashMap<Pid, HashMap<Question, u64>>,
+    misses: HashMap<Pid, Misses>,
+    /// Those from which each has last gone on to an input, and that input.
+    passed: HashMap<Pid, (Identity, Misses)>,
     count: usize,
 }
+
+type Misses = HashMap<Question, u64>;
 
 /// Each with how often it was given in a row.
 type Runs = VecDeque<(Finding, u64)>;
@@ -120,15 +125,38 @@ impl Findings {
         *times += 1;
     }
 
-    /// The thread has found the file.
-    pub fn end_wait(&mut self, tid: Pid, question: &Question) {
-        self.count -= usize::from(self.misses.get_mut(&tid).is_some_and(|misses| misses.remove(question).is_some()));
+    /// Some thread has found the file. So it was made before any of them goes on.
+    pub fn end_wait(&mut self, question: &Question) {
+        self.count -= self.misses.values_mut().filter_map(|misses| misses.remove(question)).count();
     }
 
-    pub fn go_on(&mut self, tid: Pid) {
-        for (question, times) in self.misses.remove(&tid).unwrap_or_default() {
-            self.count -= 1;
-            self.add(&question, Finding::Nothing, times);
+    /// To this input, or else to a new thread.
+    pub fn go_on(&mut self, tid: Pid, input: Option<Identity>) {
+        let Some(misses) = self.misses.remove(&tid) else { return };
+        self.count -= misses.len();
+        misses.iter().for_each(|(question, times)| self.add(question, Finding::Nothing, *times));
+        self.passed.extend(input.map(|input| (tid, (input, misses))));
+    }
+
+    /// The thread has opened an input that is not new.
+    pub fn come_round(&mut self, tid: Pid, input: Identity) {
+        let (Some(again), Entry::Occupied(passed)) = (self.misses.get_mut(&tid), self.passed.entry(tid)) else {
+            return;
+        };
+        if passed.get().0 != input {
+            return;
+        }
+        for (question, times) in passed.remove().1 {
+            let (Some(unowed), Some(runs)) = (again.get_mut(&question), self.answers.get_mut(&question)) else {
+                continue;
+            };
+            let Some((Finding::Nothing, owed)) = runs.back_mut() else { continue };
+            let times = times.min(*owed);
+            (*owed, *unowed) = (*owed - times, *unowed + times);
+            if *owed == 0 {
+                runs.pop_back();
+                self.count -= 1;
+            }
         }
     }
 

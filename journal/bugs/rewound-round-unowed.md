@@ -1,0 +1,6 @@
+# A rewound process finds a file that it had missed in a loop
+
+Left by the fix of [rewound-after-wait](rewound-after-wait.md), which takes a loop that misses a flag and opens one file in each round for a wait. A program that uses the first answer, or counts the rounds, makes the same calls.
+Its result is wrong only for somebody who saw that open before making the flag. To owe the miss ended every such wait, with no witness at all.
+
+**Open.** `tests/cases/rewound-round-unowed` shows it. It fails at 1505b09d too.
