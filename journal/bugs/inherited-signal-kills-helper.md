@@ -7,6 +7,8 @@ Likewise `mkdir` gives 138, and a worker that prints a line before it sets its h
 
 **Cause.** The first child of a process that catches up inherits the signal, and takes it before its first effect. Natively that child had ended, or had set its handler, long before the signal was sent.
 
-**Open.** `tests/cases/inherited-signal-kills-helper` shows it, and is expected to fail.
+**Fix.** Only SIGINT and SIGQUIT are inherited, by which a user means to end the commands too. Any other comes before the fork, as it did.
 
-Children that inherit only SIGINT and SIGQUIT leave the form with `trap : INT`: `tests/cases/ctrl-c-kills-helper`.
+**Test.** `tests/cases/inherited-signal-kills-helper`.
+
+**Open.** A script that traps SIGINT can still lose its first command to it (`tests/cases/ctrl-c-kills-helper`). That is rarer than a Ctrl-C that misses every command, so the first fix stays.
