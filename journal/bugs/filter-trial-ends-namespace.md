@@ -6,6 +6,6 @@
 
 **Cause.** `seccomp::would_let_through` makes a child. That is the first process of the new namespace, which admits no other once it has ended.
 
-**Fix.** None yet. Such a job stays at home anyway, so it needs no trial.
+**Fix.** No child is tried if it would be born in another PID namespace. Such a job stays at home. Such a job stays at home anyway, so it needs no trial.
 
 **Test.** `tests/cases/filter-trial-ends-namespace`.

@@ -6,6 +6,6 @@
 
 **Cause.** `trace/inherited_filter.rs` tries every call that the keeper might ever make in a process, and one fatal verdict pins the whole job. Most processes never need these three.
 
-**Fix.** None yet.
+**Fix.** None. The fix that brought it stays, since a job that is kept at home is better than one that dies.
 
 **Test.** `tests/cases/harmless-filter-pins`.

@@ -6,6 +6,6 @@
 
 **Cause.** `landlocked::may_be_landlocked` calls `landlock_create_ruleset` in every `roam run`, before the filter has been tried.
 
-**Fix.** None yet.
+**Fix.** A child tries those calls under the filter first. If it is killed, the job is taken to have Landlock rules, and its hosts open no files for it.
 
 **Test.** `tests/cases/service-filter-kills-run`.

@@ -2,6 +2,8 @@
 
 use std::ffi::c_void;
 
+use crate::seccomp::{Call, would_let_through};
+
 const MOST_LAYERS: usize = 16;
 const STACK_BYTES: usize = 64 << 10;
 
@@ -13,6 +15,10 @@ pub fn may_be_landlocked() -> bool {
         // SAFETY: it points to the variable below, whose owner waits until this thread has ended.
         unsafe { *is_free.cast::<bool>() = has_room_for_all_layers() };
         0
+    }
+    let calls = [libc::SYS_landlock_create_ruleset, libc::SYS_landlock_restrict_self];
+    if !would_let_through(&calls.map(|nr| Call { nr, args: [0; 3], may_be_refused: true })) {
+        return true;
     }
     let (mut stack, mut is_free) = (vec![0u128; STACK_BYTES / size_of::<u128>()], false);
     let flags = libc::CLONE_VM | libc::CLONE_SIGHAND | libc::CLONE_THREAD | libc::CLONE_VFORK;

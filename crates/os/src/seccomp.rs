@@ -43,6 +43,10 @@ pub fn would_let_through(calls: &[Call]) -> bool {
     if crate::procfs::Fields::of(std::process::id() as i32, "status").is_ok_and(|it| it.number("Seccomp", 10) == 0) {
         return true;
     }
+    // After `unshare --pid` the child would be its namespace's first process, and its end would forbid all later forks.
+    if std::fs::read_link("/proc/self/ns/pid_for_children").ok() != std::fs::read_link("/proc/self/ns/pid").ok() {
+        return false;
+    }
     let (dry_run, mut status) = (roam_abi::filter::dry_run(), -1);
     let passes = |&Call { nr, args: [first, second, third], may_be_refused }: &Call| {
         // SAFETY: the filter keeps the call from being made.
