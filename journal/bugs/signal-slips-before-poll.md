@@ -13,7 +13,7 @@ reached the deputy before the call had it withdrawn, and the call was made afres
 ## Fix
 The runner notes that the handler has overtaken a wait (`Overtaken`). If the handler returns to that very call, home makes it with a
 ptrace interrupt pending. So home's kernel ends it with EINTR where it would block, and a `poll` that is ready or a read of a file
-gives its result. Left out are calls that `SA_RESTART` restarts, waits under a mask of their own, and a `sigtimedwait` for that signal.
+gives its result. Left out are [outputs and waits of no time](handler-fails-ready-calls.md), calls that `SA_RESTART` restarts, waits under a mask of their own, and a `sigtimedwait` for that signal.
 
 The note travels in the image. A thread that comes home inside the handler is followed for up to 64 calls, and one that comes home at a
 wait enters it before it takes a signal. The log of `--recover` has the same entries as before.
@@ -26,7 +26,7 @@ An overtaken call takes two or three more stops at home. A `nanosleep` loop unde
 (over 1.5 s for 0.2 s, against 0.9 to 1.5 s), so a tick of a repeating `ITIMER_REAL` leaves such a sleep to the next tick, as before.
 
 ## What is left
-A handler can still come first, as Linux allows, for a futex wait, the open of a named pipe, and a write that is coming home.
+A handler can still come first, as Linux allows, for a futex wait, the open of a named pipe, and a write.
 `tests/cases/signal-slips-before-futex`, which is expected to fail, shows the first.
 
 ## Tests

@@ -3,7 +3,6 @@
 use std::io;
 
 use roam_abi::cpu::frame;
-use roam_abi::filter;
 use roam_protocol::image::{Overtaken, ThreadImage};
 
 use crate::process::thread::Thread;
@@ -28,9 +27,7 @@ impl Thread {
         let is_overtaken =
             captured.overtaken.is_some_and(|it| it.is_due && it.call == (registers.rax, registers.args()));
         self.overtaken = wait.filter(|_| !is_overtaken).map(|wait| Box::new(Followed { wait, calls: 0 }));
-        // No output may overtake a fatal signal that came during the move.
-        (captured.is_before_wait && !filter::is_output(registers.rax))
-            .then_some(Interrupted { is_overtaken, ..unbegun })
+        captured.is_before_wait.then_some(Interrupted { is_overtaken, ..unbegun })
     }
 
     /// For a thread that is entering a call.

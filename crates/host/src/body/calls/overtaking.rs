@@ -4,8 +4,9 @@
 //! a signal that is there first has it withdrawn. Made afresh, it would sleep through what the handler has noted.
 
 use roam_abi::cpu::{Registers, signal_bit};
+use roam_abi::filter;
 use roam_abi::table::{self, Route};
-use roam_abi::waits;
+use roam_abi::waits::{self, Form, Timeout};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::Overtaken;
@@ -39,12 +40,16 @@ impl Body {
 
 impl Thread {
     /// Whether the parked thread's next step is a call that may wait at home. `has_made_it`: it is known to stand at a call.
+    ///
+    /// Outputs and mere looks are left out. Linux fails some of them for a pending signal even though they need not wait.
     pub fn is_before_wait(&self, registers: &Registers, has_made_it: bool) -> bool {
         let (nr, args) = (registers.rax, registers.args());
         self.unfinished.is_none()
             && self.failed_frame.is_none()
             && !self.awaits_timer_signal
             && waits::is_ended_by_handler(nr, &args, false)
+            && !filter::is_output(nr)
+            && !has_no_time(self.tracee(), nr, &args)
             && matches!(table::route(nr, &args), Route::Deputy(_))
             && (has_made_it || self.tracee().read(registers.rip, SYSCALL.len()).is_ok_and(|code| code == SYSCALL))
     }
@@ -53,6 +58,15 @@ impl Thread {
     pub fn put_overtaken_behind(&mut self, registers: &Registers) {
         self.overtaken.take_if(|wait| !wait.is_due && wait.place == [registers.rsp, registers.rip]);
         self.overtaken.iter_mut().for_each(|wait| wait.is_due = false);
+    }
+}
+
+fn has_no_time(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
+    match waits::timeout(nr, args) {
+        Some(Timeout { form: Form::Millis, .. }) => false,
+        Some(Timeout { arg, .. }) => thread.read_words(args[arg]).is_ok_and(|time| time == [0, 0]),
+        None if nr == libc::SYS_poll as u64 => args[2] as i32 == 0,
+        None => [libc::SYS_epoll_wait, libc::SYS_epoll_pwait].contains(&(nr as i64)) && args[3] as i32 == 0,
     }
 }
 
