@@ -3,8 +3,8 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 177 | 70 | the last lines of `tests/cases/unshown.txt` |
-| known before | 14, and 24 in part | 92 | 32 |
+| found since, or second forms of those; fixes' own regressions included | 249 | 75 | the last lines of `tests/cases/unshown.txt` |
+| known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
 What it takes to meet a bug, in the README's list, is model-labelled.
@@ -105,8 +105,14 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 ## Found since
 | bug | state | test |
 |---|---|---|
+| [advice-across-shared](bugs/advice-across-shared.md) | mended | `tests/programs/regressions/advice-across-shared.c` |
+| [advice-in-return](bugs/advice-in-return.md) | mended | `tests/cases/advice-in-return` |
 | [alarm-in-cut](bugs/alarm-in-cut.md) | mended | `tests/cases/alarm-in-cut` |
 | [alarm-just-before-timeout](bugs/alarm-just-before-timeout.md) | open | `tests/cases/alarm-just-before-timeout` |
+| [allocation-awaits-body](bugs/allocation-awaits-body.md) | mended | `tests/cases/allocation-awaits-body` |
+| [allocation-awaits-reserve](bugs/allocation-brings-death.md) | open | `tests/cases/allocation-awaits-reserve` |
+| [allocation-brings-death](bugs/allocation-brings-death.md) | mended | `tests/cases/allocation-brings-death` |
+| [appending-write-to-server](bugs/flagged-write-cut-short.md) | open | `tests/cases/appending-write-to-server` |
 | [atomic-beside-script](bugs/atomic-beside-script.md) | mended | `tests/programs/regressions/atomic-beside-script.c` |
 | [became-read-only](bugs/became-read-only.md) | mended | `tests/cases/became-read-only` |
 | [blis-thread-count-ignored](bugs/own-thread-count-ignored.md) | mended | `tests/cases/blis-thread-count-ignored` |
@@ -115,21 +121,30 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [brief-job-between-daemons](bugs/brief-job-between-daemons.md) | mended | `tests/cases/brief-job-between-daemons` |
 | [buffer-changed-in-read](bugs/buffer-changed-in-read.md) | mended | `tests/cases/buffer-changed-in-read` |
 | [buffer-lost-to-brk](bugs/buffer-lost-to-brk.md) | mended | `tests/cases/buffer-lost-to-brk` |
-| [buffer-mapped-in-read](bugs/buffer-changed-in-read.md) | open | `tests/programs/regressions/buffer-mapped-in-read.c` |
+| [buffer-mapped-in-read](bugs/buffer-changed-in-read.md) | mended | `tests/programs/regressions/buffer-mapped-in-read.c` |
 | [cached-input-refuses-lease](bugs/cached-input-refuses-lease.md) | open | `tests/cases/cached-input-refuses-lease` |
 | [closed-folder-hides-link](bugs/closed-folder-hides-link.md) | mended | `tests/cases/closed-folder-hides-link` |
 | [closed-input-not-replayed](bugs/closed-input-not-replayed.md) | mended | `tests/cases/closed-input-not-replayed` |
 | [closed-read-faults](bugs/closed-read-faults.md) | mended | `tests/programs/regressions/closed-read-faults.c` |
+| [confine-in-user-namespace](bugs/confine-in-user-namespace.md) | mended | `tests/cases/confine-in-user-namespace` |
+| [confined-doubles-return](bugs/confined-doubles-return.md) | mended | `tests/cases/confined-doubles-return` |
+| [confined-lacks-tmpdir](bugs/confined-lacks-tmpdir.md) | mended | `tests/cases/confined-lacks-tmpdir` |
 | [confined-late-lock](bugs/confined-late-lock.md) | open | `tests/cases/confined-late-lock` |
-| [confined-pipe-reader-missed](bugs/confined-pipe-reader-missed.md) | open | `tests/cases/confined-pipe-reader-missed` |
+| [confined-loses-group](bugs/confined-loses-group.md) | mended | `tests/cases/confined-loses-group` |
+| [confined-output-overtaken](bugs/confined-output-overtaken.md) | open | `tests/cases/confined-output-overtaken` |
+| [confined-pipe-reader-missed](bugs/confined-pipe-reader-missed.md) | mended | `tests/cases/confined-pipe-reader-missed` |
 | [confined-root-large-file](bugs/confined-root-large-file.md) | open | `tests/cases/confined-root-large-file` |
 | [confined-root-size-limit](bugs/confined-root-size-limit.md) | mended | `tests/cases/confined-root-size-limit` |
 | [confined-spawn-renices](bugs/confined-spawn-renices.md) | mended | `tests/cases/confined-spawn-renices` |
 | [container-first-stops](bugs/container-first-stops.md) | mended | named in its file |
 | [copy-passes-size-limit](bugs/copy-passes-size-limit.md) | mended | `tests/cases/copy-passes-size-limit` |
-| [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | open | `tests/cases/cpu-limit-awaited-twice` |
+| [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | mended | `tests/cases/cpu-limit-awaited-twice` |
+| [cpu-limit-stays-away](bugs/cpu-limit-awaited-twice.md) | open | `tests/programs/regressions/cpu-limit-stays-away.c` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
-| [ctrl-c-misses-shells-child](bugs/ctrl-c-misses-shells-child.md) | open | `tests/cases/ctrl-c-misses-shells-child` |
+| [cpus-upset-pytorch](bugs/cpus-upset-pytorch.md) | mended | `tests/cases/cpus-upset-pytorch` |
+| [ctrl-c-kills-helper](bugs/inherited-signal-kills-helper.md) | open | `tests/cases/ctrl-c-kills-helper` |
+| [ctrl-c-misses-shells-child](bugs/ctrl-c-misses-shells-child.md) | mended | `tests/cases/ctrl-c-misses-shells-child` |
+| [data-replaced-on-server](bugs/library-replaced-on-server.md) | open | `tests/cases/data-replaced-on-server` |
 | [data-unspread-without-bpf](bugs/unspread-without-bpf.md) | open | `tests/cases/data-unspread-without-bpf` |
 | [deleted-input-closed-soon](bugs/deleted-input-lingers.md) | mended | `tests/cases/deleted-input-closed-soon` |
 | [deleted-input-lingers](bugs/deleted-input-lingers.md) | open | `tests/cases/deleted-input-lingers` |
@@ -138,41 +153,61 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [doctor-waits-for-daemon](bugs/doctor-waits-for-daemon.md) | mended | `tests/cases/doctor-waits-for-daemon` |
 | [drain-beside-cut](bugs/drain-beside-cut.md) | mended | `tests/cases/drain-beside-cut` |
 | [drain-kills-large-child](bugs/drain-kills-large-child.md) | mended | `tests/cases/drain-kills-large-child` |
+| [dropped-arguments-return](bugs/dropped-arguments-return.md) | mended | `tests/programs/regressions/dropped-arguments-return.c` |
 | [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
+| [earlier-filter](bugs/filter-kills-in-move.md) | mended | `tests/cases/earlier-filter` |
+| [earlier-filter-ignored](bugs/earlier-filter-ignored.md) | open | `tests/cases/earlier-filter-ignored` |
+| [early-wait-unrewound](bugs/standing-call-unrewound.md) | open | `tests/cases/early-wait-unrewound` |
 | [emulated-step-lost](bugs/emulated-step-lost.md) | mended | `tests/cases/emulated-step-lost` |
-| [encrypted-unmap-comes-home](bugs/encrypted-unmap-comes-home.md) | open | `tests/cases/encrypted-unmap-comes-home` |
+| [encrypted-unmap-comes-home](bugs/encrypted-unmap-comes-home.md) | mended | `tests/cases/encrypted-unmap-comes-home` |
 | [end-between-daemons](bugs/end-between-daemons.md) | mended | `tests/cases/end-between-daemons` |
 | [ended-last-digit](bugs/ended-last-digit.md) | mended | named in its file |
 | [enrolled-anew-strands-job](bugs/enrolled-anew-strands-job.md) | mended | `tests/cases/enrolled-anew-strands-job` |
-| [evacuated-at-queue](bugs/evacuated-in-fifo-open.md) | open | `tests/cases/evacuated-at-queue` |
+| [evacuated-at-queue](bugs/evacuated-in-fifo-open.md) | mended | `tests/cases/evacuated-at-queue` |
 | [evacuated-in-fifo-open](bugs/evacuated-in-fifo-open.md) | mended | `tests/cases/evacuated-in-fifo-open` |
-| [exec-beside-slow-spawn](bugs/exec-beside-slow-spawn.md) | open | `tests/cases/exec-beside-slow-spawn` |
+| [exec-beside-slow-spawn](bugs/exec-beside-slow-spawn.md) | mended | `tests/cases/exec-beside-slow-spawn` |
+| [filter-ignored-away](bugs/filter-ignored-away.md) | mended | `tests/programs/regressions/filter-ignored-away.c` |
+| [filter-kills-in-move](bugs/filter-kills-in-move.md) | mended | `tests/programs/regressions/filter-kills-in-move.c` |
+| [filter-trial-ends-namespace](bugs/filter-trial-ends-namespace.md) | mended | `tests/cases/filter-trial-ends-namespace` |
 | [first-step-lost](bugs/first-step-lost.md) | mended | `tests/cases/first-step-lost` |
 | [flagged-write-cut-short](bugs/flagged-write-cut-short.md) | mended | `tests/cases/flagged-write-cut-short` |
-| [flagged-write-to-server](bugs/flagged-write-cut-short.md) | open | `tests/cases/flagged-write-to-server` |
+| [flagged-write-to-server](bugs/flagged-write-cut-short.md) | mended | `tests/cases/flagged-write-to-server` |
+| [follower-ends-at-reload](bugs/follower-ends-at-reload.md) | mended | `tests/cases/follower-ends-at-reload` |
 | [forks-beside-cut](bugs/forks-beside-cut.md) | mended | `tests/cases/forks-beside-cut` |
+| [former-state-drains](bugs/former-state-drains.md) | mended | `tests/cases/former-state-drains` |
+| [group-kill-without-bpf](bugs/ctrl-c-misses-shells-child.md) | open | `tests/cases/group-kill-without-bpf` |
+| [grown-guest-allocates](bugs/allocation-brings-death.md) | mended | `tests/cases/grown-guest-allocates` |
 | [growth-after-upgrade](bugs/growth-after-upgrade.md) | mended | `tests/cases/growth-after-upgrade` |
 | [growth-beside-hung-daemon](bugs/growth-beside-hung-daemon.md) | mended | `tests/cases/growth-beside-hung-daemon` |
 | [growth-without-daemon](bugs/growth-without-daemon.md) | mended | `tests/cases/growth-without-daemon` |
+| [guests-allocate](bugs/filled-inside-call.md) | mended | `tests/cases/guests-allocate` |
+| [handler-fails-ready-calls](bugs/handler-fails-ready-calls.md) | mended | `tests/cases/handler-fails-ready-calls` |
+| [harmless-filter-pins](bugs/harmless-filter-pins.md) | open | `tests/cases/harmless-filter-pins` |
 | [heir-reads-commands](bugs/heir-reads-commands.md) | mended | `tests/cases/heir-reads-commands` |
 | [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | mended | `tests/cases/held-dies-of-real-time` |
 | [held-ignorer-terminated](bugs/held-ignorer-terminated.md) | mended | `tests/cases/held-ignorer-terminated` |
 | [held-takes-other-code](bugs/held-takes-other-code.md) | mended | `tests/cases/held-takes-other-code` |
 | [holders-without-daemon](bugs/holders-without-daemon.md) | mended | `tests/cases/holders-without-daemon` |
 | [ignored-outlives-exec](bugs/ignored-outlives-exec.md) | mended | `tests/programs/regressions/ignored-outlives-exec.c` |
-| [input-beside-lease](bugs/closed-input-not-replayed.md) | open | `tests/cases/input-beside-lease` |
+| [ignored-twin-dropped](bugs/ignored-twin-dropped.md) | open | `tests/programs/regressions/ignored-twin-dropped.c` |
+| [inherited-signal-kills-helper](bugs/inherited-signal-kills-helper.md) | mended | `tests/cases/inherited-signal-kills-helper` |
+| [input-beside-lease](bugs/closed-input-not-replayed.md) | mended | `tests/cases/input-beside-lease` |
 | [interrupted-direct-read](bugs/interrupted-direct-read.md) | mended | named in its file |
 | [join-loses-answer](bugs/join-loses-answer.md) | mended | `tests/cases/join-loses-answer` |
 | [kill-after-upgrade](bugs/kill-after-upgrade.md) | mended | `tests/cases/kill-after-upgrade` |
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
+| [large-guest-allocates](bugs/filled-inside-call.md) | mended | `tests/cases/large-guest-allocates` |
 | [large-private-map-kills](bugs/large-private-map-kills.md) | open | `tests/cases/large-private-map-kills` |
-| [large-write-fills-home](bugs/large-write-fills-home.md) | open | `tests/cases/large-write-fills-home` |
+| [large-write-fills-home](bugs/large-write-fills-home.md) | mended | `tests/cases/large-write-fills-home` |
+| [larger-guests-allocate](bugs/filled-inside-call.md) | open | `tests/cases/larger-guests-allocate` |
 | [late-child-survives](bugs/late-child-survives.md) | mended | `tests/cases/late-child-survives` |
 | [late-growers-fill-home](bugs/late-growers-fill-home.md) | mended | `tests/cases/late-growers-fill-home` |
 | [later-queued-signal-wins](bugs/later-signal-wins.md) | open | `tests/programs/regressions/later-queued-signal-wins.c` |
 | [later-signal-wins](bugs/later-signal-wins.md) | mended | `tests/cases/later-signal-wins` |
-| [lent-page-left-behind](bugs/lent-page-left-behind.md) | open | `tests/cases/lent-page-left-behind` |
+| [layout-ignored-away](bugs/layout-ignored-away.md) | mended | `tests/programs/regressions/layout-ignored-away.c` |
+| [lent-page-left-behind](bugs/lent-page-left-behind.md) | mended | `tests/cases/lent-page-left-behind` |
+| [library-replaced-on-server](bugs/library-replaced-on-server.md) | mended | `tests/cases/library-replaced-on-server` |
 | [link-awaits-top-link](bugs/link-awaits-top-link.md) | mended | `tests/cases/link-awaits-top-link` |
 | [link-in-renamed-folder](bugs/confined-link-lock.md) | open | `tests/cases/link-in-renamed-folder` |
 | [locked-folder-still-read](bugs/locked-folder-still-read.md) | mended | `tests/cases/locked-folder-still-read` |
@@ -182,8 +217,11 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [long-socket-hosts-nothing](bugs/long-socket-hosts-nothing.md) | mended | `tests/cases/long-socket-hosts-nothing` |
 | [loss-hidden-by-reload](bugs/loss-hidden-by-reload.md) | mended | `tests/cases/loss-hidden-by-reload` |
 | [loss-told-in-output](bugs/loss-told-in-output.md) | mended | `tests/cases/loss-told-in-output` |
+| [loss-untold-after-upgrade](bugs/loss-untold-after-upgrade.md) | mended | `tests/cases/loss-untold-after-upgrade` |
 | [losses-left-out](bugs/losses-left-out.md) | mended | `tests/cases/losses-left-out` |
 | [losses-on-full-disk](bugs/losses-on-full-disk.md) | mended | `tests/cases/losses-on-full-disk` |
+| [lost-command-misnamed](bugs/lost-command-misnamed.md) | open | `tests/cases/lost-command-misnamed` |
+| [lost-command-misread](bugs/lost-command-misread.md) | mended | `tests/cases/lost-command-misread` |
 | [lost-fork-reruns-job](bugs/lost-fork-reruns-job.md) | mended | `tests/cases/lost-fork-reruns-job` |
 | [low-water-cut-short](bugs/low-water-cut-short.md) | mended | `tests/cases/low-water-cut-short` |
 | [low-water-recvmsg](bugs/low-water-recvmsg.md) | mended | `tests/cases/low-water-recvmsg` |
@@ -194,6 +232,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [manual-short-tasks-pass-limit](bugs/manual-short-tasks-pass-limit.md) | mended | `tests/cases/manual-short-tasks-pass-limit` |
 | [many-losses](bugs/many-losses.md) | mended | `tests/cases/many-losses` |
 | [many-small-maps-on-server](bugs/many-small-maps-on-server.md) | open | `tests/cases/many-small-maps-on-server` |
+| [mapped-files-unlisted](bugs/mapped-files-unlisted.md) | open | `tests/programs/regressions/mapped-files-unlisted.c` |
 | [mapping-pool-stays-home](bugs/reading-pool-stays-home.md) | open | `tests/cases/mapping-pool-stays-home` |
 | [memory-holder-leaves](bugs/memory-holder-leaves.md) | mended | `tests/cases/memory-holder-leaves` |
 | [memory-holder-leaves-first](bugs/memory-holder-leaves-first.md) | mended | `tests/cases/memory-holder-leaves-first` |
@@ -201,17 +240,20 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [memory-reached-unseen](bugs/memory-reached-unseen.md) | mended | `tests/cases/memory-reached-unseen` |
 | [mergeable-hangs-move](bugs/mergeable-hangs-move.md) | mended | `tests/cases/mergeable-hangs-move` |
 | [metrics-miss-users](bugs/metrics-miss-users.md) | mended | `tests/cases/metrics-miss-users` |
+| [mincore-into-shared](bugs/mincore-into-shared.md) | mended | `tests/programs/regressions/mincore-into-shared.c` |
 | [more-cores-than-cpus](bugs/topology-not-copied.md) | open | `tests/cases/more-cores-than-cpus` |
 | [move-undoes-requeue](bugs/move-undoes-requeue.md) | open | `tests/cases/move-undoes-requeue` |
 | [moved-cuts-linger](bugs/moved-cuts-linger.md) | mended | `tests/cases/moved-cuts-linger` |
 | [moved-in-fifo-open](bugs/moved-in-fifo-open.md) | mended | `tests/cases/moved-in-fifo-open` |
-| [moved-in-populate](bugs/populated-map-kills.md) | open | `tests/cases/moved-in-populate` |
+| [moved-in-populate](bugs/populated-map-kills.md) | mended | `tests/cases/moved-in-populate` |
 | [moved-loses-message](bugs/moved-loses-message.md) | mended | `tests/cases/moved-loses-message` |
 | [moved-read-skips-call](bugs/moved-read-skips-call.md) | mended | named in its file |
 | [moved-state-ends-job](bugs/moved-state-ends-job.md) | mended | `tests/cases/moved-state-ends-job` |
+| [moved-state-undrains](bugs/moved-state-undrains.md) | mended | `tests/cases/moved-state-undrains` |
 | [name-twice-after-restore](bugs/name-twice-after-restore.md) | mended | `tests/cases/name-twice-after-restore` |
-| [name-twice-among-many](bugs/name-twice-among-many.md) | open | `tests/cases/name-twice-among-many` |
+| [name-twice-among-many](bugs/name-twice-among-many.md) | mended | `tests/cases/name-twice-among-many` |
 | [name-twice-with-no-witness](bugs/name-twice-after-restore.md) | open | `tests/cases/name-twice-with-no-witness` |
+| [narrow-pool-mkl-threads](bugs/cpus-upset-pytorch.md) | open | `tests/cases/narrow-pool-mkl-threads` |
 | [needless-return-kills](bugs/needless-return-kills.md) | mended | `tests/cases/needless-return-kills` |
 | [nested-run-stays-home](bugs/nested-run-stays-home.md) | mended | `tests/cases/nested-run-stays-home` |
 | [nested-site-defaults](bugs/nested-site-defaults.md) | mended | `tests/cases/nested-site-defaults` |
@@ -224,11 +266,16 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [own-sigio-late](bugs/own-sigio-late.md) | mended | `tests/cases/own-sigio-late` |
 | [owner-without-daemon](bugs/owner-without-daemon.md) | mended | `tests/cases/owner-without-daemon` |
 | [paused-guest-gets-no-image](bugs/paused-guest-gets-no-image.md) | mended | `tests/cases/paused-guest-gets-no-image` |
+| [paused-in-populate](bugs/moved-in-populate.md) | mended | `tests/cases/paused-in-populate` |
+| [paused-in-populate-logged](bugs/moved-in-populate.md) | open | `tests/cases/paused-in-populate-logged` |
 | [paused-link-seems-idle](bugs/paused-link-seems-idle.md) | mended | named in its file |
 | [pinned-by-sibling](bugs/pinned-by-sibling.md) | open | `tests/cases/pinned-by-sibling` |
+| [playbook-skips-failed-install](bugs/playbook-skips-failed-install.md) | mended | `tests/cases/slow/playbook-skips-failed-install` |
 | [populated-map-changes](bugs/populated-map-changes.md) | mended | `tests/cases/populated-map-changes` |
 | [populated-map-kills](bugs/populated-map-kills.md) | mended | `tests/cases/populated-map-kills` |
 | [preload-lost-in-upgrade](bugs/preload-lost-in-upgrade.md) | mended | none; checked by hand |
+| [protection-in-return](bugs/protection-in-return.md) | mended | `tests/cases/protection-in-return` |
+| [purge-beside-mounted-cache](bugs/purge-beside-mounted-cache.md) | mended | `tests/cases/purge-beside-mounted-cache` |
 | [queued-signal-kills-child](bugs/late-child-survives.md) | open | `tests/programs/regressions/queued-signal-kills-child.c` |
 | [quick-owner-without-daemon](bugs/owner-without-daemon.md) | open | `tests/cases/quick-owner-without-daemon` |
 | [random-threads-differ](bugs/random-threads-differ.md) | open | none |
@@ -238,8 +285,10 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
 | [reading-pool-stays-home](bugs/reading-pool-stays-home.md) | mended | `tests/cases/reading-pool-stays-home` |
 | [real-time-kill-after-upgrade](bugs/kill-after-upgrade.md) | open | `tests/cases/real-time-kill-after-upgrade` |
+| [recalled-at-queue](bugs/stand-in-at-new-pipe.md) | open | `tests/cases/recalled-at-queue` |
 | [recovery-after-upgrade](bugs/recovery-after-upgrade.md) | mended | `tests/cases/recovery-after-upgrade` |
 | [recovery-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | open | `tests/cases/recovery-undoes-requeue` |
+| [refused-lock-waits](bugs/refused-lock-waits.md) | mended | `tests/cases/refused-lock-waits` |
 | [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
 | [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
 | [reload-loses-metrics](bugs/reload-loses-metrics.md) | mended | `tests/cases/reload-loses-metrics` |
@@ -248,14 +297,18 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [reload-wakes-guests](bugs/reload-wakes-guests.md) | mended | `tests/cases/reload-wakes-guests` |
 | [reload-while-disk-full](bugs/reload-while-disk-full.md) | mended | `tests/cases/reload-while-disk-full` |
 | [removed-folder-lives](bugs/removed-folder-lives.md) | mended | `tests/programs/regressions/removed-folder-lives.c` |
+| [renamed-input-beside-lease](bugs/closed-input-not-replayed.md) | open | `tests/cases/renamed-input-beside-lease` |
 | [renamed-input-not-replayed](bugs/renamed-input-not-replayed.md) | mended | `tests/cases/renamed-input-not-replayed` |
+| [renewal-after-upgrade](bugs/renewal-after-upgrade.md) | open | `tests/cases/renewal-after-upgrade` |
 | [renewed-pool-stays-home](bugs/renewed-pool-stays-home.md) | mended | `tests/cases/renewed-pool-stays-home` |
 | [replay-differs-at-fcntl](bugs/replay-differs-at-fcntl.md) | mended | named in its file |
+| [replayed-at-home-doubles](bugs/shuffled-return-kills.md) | mended | `tests/cases/replayed-at-home-doubles` |
 | [resized-joblib-hangs](bugs/resized-joblib-hangs.md) | open | `tests/cases/resized-joblib-hangs` |
-| [restart-moves-socket](bugs/reload-moves-socket.md) | open | `tests/cases/restart-moves-socket` |
+| [restart-moves-socket](bugs/reload-moves-socket.md) | mended | `tests/cases/restart-moves-socket` |
 | [restore-revives-token](bugs/restore-revives-token.md) | mended | `tests/cases/restore-revives-token` |
 | [restored-doctor-passes](bugs/restored-doctor-passes.md) | mended | `tests/cases/restored-doctor-passes` |
 | [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
+| [restriction-outlives-exec](bugs/filter-ignored-away.md) | mended | `tests/cases/restriction-outlives-exec` |
 | [return-to-filled-tmpfs](bugs/return-to-filled-tmpfs.md) | open | `tests/cases/return-to-filled-tmpfs` |
 | [return-to-full-tmpfs](bugs/return-to-full-tmpfs.md) | mended | `tests/cases/return-to-full-tmpfs` |
 | [revoke-hits-old-key](bugs/revoke-hits-old-key.md) | mended | `tests/cases/revoke-hits-old-key` |
@@ -268,29 +321,40 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-after-rename](bugs/rewound-after-rename.md) | mended | `tests/cases/rewound-after-rename` |
 | [rewound-after-seek](bugs/rewound-after-seek.md) | mended | `tests/cases/rewound-after-seek` |
 | [rewound-after-two-lengths](bugs/rewound-after-two-lengths.md) | mended | `tests/cases/rewound-after-two-lengths` |
+| [rewound-after-wait](bugs/rewound-after-wait.md) | mended | `tests/cases/rewound-after-wait` |
 | [rewound-append-hides-write](bugs/rewound-append-hides-write.md) | mended | `tests/cases/rewound-append-hides-write` |
 | [rewound-asked-twice](bugs/rewound-asked-twice.md) | mended | `tests/cases/rewound-asked-twice` |
 | [rewound-beside-growing-log](bugs/rewound-beside-growing-log.md) | open | `tests/cases/rewound-beside-growing-log` |
-| [rewound-file-appears](bugs/rewound-file-appears.md) | open | `tests/cases/rewound-file-appears` |
+| [rewound-beside-opener](bugs/rewound-beside-opener.md) | open | `tests/cases/rewound-beside-opener` |
+| [rewound-cached-miss](bugs/rewound-cached-miss.md) | mended | `tests/cases/rewound-cached-miss` |
+| [rewound-earlier-holder](bugs/rewound-earlier-holder.md) | open | `tests/cases/rewound-earlier-holder` |
+| [rewound-file-appears](bugs/rewound-file-appears.md) | mended | `tests/cases/rewound-file-appears` |
+| [rewound-folder-times](bugs/rewound-folder-times.md) | open | `tests/cases/rewound-folder-times` |
 | [rewound-in-wait](bugs/rewound-in-wait.md) | open | `tests/cases/rewound-in-wait` |
 | [rewound-later-length](bugs/rewound-later-length.md) | mended | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |
+| [rewound-miss-unowed](bugs/rewound-miss-unowed.md) | open | `tests/cases/rewound-miss-unowed` |
 | [rewound-other-answer](bugs/rewound-other-answer.md) | mended | `tests/cases/rewound-other-answer` |
 | [rewound-other-library](bugs/rewound-other-library.md) | mended | `tests/cases/rewound-other-library` |
 | [rewound-other-link](bugs/rewound-other-link.md) | mended | `tests/cases/rewound-other-link` |
 | [rewound-other-mapping](bugs/rewound-other-mapping.md) | mended | `tests/cases/rewound-other-mapping` |
-| [rewound-other-mode](bugs/rewound-other-mode.md) | open | `tests/cases/rewound-other-mode` |
+| [rewound-other-mode](bugs/rewound-other-mode.md) | mended | `tests/cases/rewound-other-mode` |
 | [rewound-other-status](bugs/rewound-other-status.md) | mended | `tests/cases/rewound-other-status` |
-| [rewound-other-store](bugs/rewound-other-store.md) | open | `tests/cases/rewound-other-store` |
+| [rewound-other-store](bugs/rewound-other-store.md) | mended | `tests/cases/rewound-other-store` |
+| [rewound-own-chmod](bugs/rewound-own-chmod.md) | mended | `tests/cases/rewound-own-chmod` |
 | [rewound-own-rename](bugs/rewound-own-rename.md) | mended | `tests/cases/rewound-own-rename` |
+| [rewound-own-tmpfile](bugs/rewound-own-tmpfile.md) | mended | `tests/cases/rewound-own-tmpfile` |
 | [rewound-own-write](bugs/rewound-own-write.md) | mended | `tests/cases/rewound-own-write` |
 | [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
-| [rewound-renamed-status](bugs/rewound-renamed-status.md) | open | `tests/cases/rewound-renamed-status` |
+| [rewound-renamed-status](bugs/rewound-renamed-status.md) | mended | `tests/cases/rewound-renamed-status` |
+| [rewound-round-unowed](bugs/rewound-round-unowed.md) | open | `tests/cases/rewound-round-unowed` |
 | [rewound-shared-output](bugs/rewound-shared-output.md) | mended | `tests/cases/rewound-shared-output` |
 | [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
 | [rewound-stored-file-written](bugs/rewound-stored-file-written.md) | open | `tests/cases/rewound-stored-file-written` |
+| [rewound-wait-opens-once](bugs/rewound-wait-opens-once.md) | open | `tests/cases/rewound-wait-opens-once` |
 | [second-kill-crawls](bugs/second-kill-crawls.md) | open | `tests/cases/second-kill-crawls` |
 | [second-pool-out-of-step](bugs/second-pool-out-of-step.md) | mended | `tests/cases/second-pool-out-of-step` |
+| [service-filter-kills-run](bugs/service-filter-kills-run.md) | mended | `tests/cases/service-filter-kills-run` |
 | [settings-misread](bugs/settings-misread.md) | mended | `tests/cases/settings-misread` |
 | [settings-out-of-reach](bugs/settings-out-of-reach.md) | mended | `tests/cases/settings-out-of-reach` |
 | [shared-advice-stays](bugs/shared-advice-stays.md) | mended | `tests/cases/shared-advice-stays` |
@@ -304,6 +368,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [shutdown-beside-hung-server](bugs/shutdown-beside-hung-server.md) | mended | `tests/cases/shutdown-beside-hung-server` |
 | [shutdown-gives-up-early](bugs/shutdown-gives-up-early.md) | mended | `tests/cases/shutdown-gives-up-early` |
 | [shutdown-in-upgrade](bugs/shutdown-in-upgrade.md) | open | `tests/cases/shutdown-in-upgrade` |
+| [shutdown-in-vfork](bugs/shutdown-in-vfork.md) | open | `tests/cases/shutdown-in-vfork` |
 | [shutdown-misses-room](bugs/shutdown-misses-room.md) | mended | `tests/cases/slow/shutdown-misses-room` |
 | [shutdown-of-growing-family](bugs/shutdown-of-growing-family.md) | mended | `tests/cases/shutdown-of-growing-family` |
 | [shutdown-of-large-family](bugs/shutdown-of-growing-family.md) | mended | `tests/cases/shutdown-of-large-family` |
@@ -312,15 +377,20 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [shutdown-without-host-daemon](bugs/shutdown-without-host-daemon.md) | mended | `tests/cases/shutdown-without-host-daemon` |
 | [shutdown-without-small-homes-daemon](bugs/shutdown-without-home-daemon.md) | open | `tests/cases/shutdown-without-small-homes-daemon` |
 | [shutdowns-together](bugs/shutdowns-together.md) | mended | `tests/cases/shutdowns-together` |
+| [signal-overtakes-waits](bugs/signal-slips-before-poll.md) | mended | `tests/cases/signal-overtakes-waits` |
+| [signal-slips-before-futex](bugs/signal-slips-before-poll.md) | open | `tests/cases/signal-slips-before-futex` |
+| [signal-slips-before-poll](bugs/signal-slips-before-poll.md) | mended | `tests/cases/signal-slips-before-poll` |
 | [site-read-only-wins](bugs/site-read-only-wins.md) | mended | `tests/cases/site-read-only-wins` |
 | [snapshot-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/snapshot-revives-token` |
 | [sparse-map-fills-tmpfs](bugs/sparse-map-fills-tmpfs.md) | mended | `tests/cases/sparse-map-fills-tmpfs` |
 | [sparse-map-takes-room](bugs/sparse-map-fills-tmpfs.md) | open | `tests/cases/sparse-map-takes-room` |
-| [stand-in-at-first-move](bugs/stand-in-at-first-move.md) | open | `tests/cases/stand-in-at-first-move` |
+| [stack-advice-stays](bugs/advice-in-return.md) | mended | `tests/programs/regressions/stack-advice-stays.c` |
+| [stand-in-at-first-move](bugs/stand-in-at-first-move.md) | mended | `tests/cases/stand-in-at-first-move` |
 | [stand-in-at-new-pipe](bugs/stand-in-at-new-pipe.md) | mended | `tests/cases/stand-in-at-new-pipe` |
-| [stand-in-in-shutdown](bugs/stand-in-at-new-pipe.md) | open | `tests/cases/stand-in-in-shutdown` |
+| [stand-in-in-shutdown](bugs/stand-in-at-new-pipe.md) | mended | `tests/cases/stand-in-in-shutdown` |
 | [stand-in-lacks-descriptors](bugs/stand-in-lacks-descriptors.md) | mended | `tests/cases/stand-in-lacks-descriptors` |
 | [stand-in-outlives-reader](bugs/stand-in-outlives-reader.md) | mended | `tests/cases/stand-in-outlives-reader` |
+| [standing-call-unrewound](bugs/standing-call-unrewound.md) | mended | `tests/cases/standing-call-unrewound` |
 | [stays-on-disk-without-daemon](bugs/stays-on-disk-without-daemon.md) | mended | `tests/cases/stays-on-disk-without-daemon` |
 | [stop-timer-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | mended | `tests/cases/stop-timer-undoes-requeue` |
 | [stuck-on-full-disk](bugs/stuck-on-full-disk.md) | mended | `tests/cases/stuck-on-full-disk` |
@@ -329,29 +399,36 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [too-many-threads-stall](bugs/too-many-threads-stall.md) | mended | `tests/cases/too-many-threads-stall` |
 | [topology-not-copied](bugs/topology-not-copied.md) | mended | `tests/cases/topology-not-copied` |
 | [turns-leave-too-little](bugs/late-growers-fill-home.md) | open | `tests/cases/turns-leave-too-little` |
-| [unawaited-outage-waits](bugs/unawaited-outage-waits.md) | open | `tests/cases/unawaited-outage-waits` |
+| [unawaited-outage-waits](bugs/unawaited-outage-waits.md) | mended | `tests/cases/unawaited-outage-waits` |
 | [unfinished-on-full-disk](bugs/unfinished-on-full-disk.md) | mended | `tests/cases/unfinished-on-full-disk` |
+| [units-ignore-socket](bugs/units-ignore-socket.md) | mended | `tests/cases/units-ignore-socket` |
 | [unmapped-on-server](bugs/server-store-in-private-map.md) | mended | `tests/cases/unmapped-on-server` |
 | [unmet-member-not-revoked](bugs/unmet-member-not-revoked.md) | open | `tests/cases/unmet-member-not-revoked` |
-| [unprotect-goes-home](bugs/unprotect-goes-home.md) | open | `tests/cases/unprotect-goes-home` |
+| [unprotect-goes-home](bugs/unprotect-goes-home.md) | mended | `tests/cases/unprotect-goes-home` |
+| [unprotect-goes-home-in-log](bugs/unprotect-goes-home.md) | open | `tests/cases/unprotect-goes-home-in-log` |
 | [unreachable-relay](bugs/unreachable-relay.md) | mended | `tests/cases/unreachable-relay` |
 | [unrewound-same-input](bugs/unrewound-same-input.md) | mended | `tests/cases/unrewound-same-input` |
+| [unshared-table-reads-other-file](bugs/unshared-table-reads-other-file.md) | mended | `tests/programs/regressions/unshared-table-reads-other-file.c` |
 | [unspread-without-bpf](bugs/unspread-without-bpf.md) | mended | `tests/cases/unspread-without-bpf` |
 | [users-limits-overlap](bugs/users-limits-overlap.md) | mended | named in its file |
 | [vectored-write-in-pieces](bugs/vectored-write-in-pieces.md) | mended | `tests/cases/vectored-write-in-pieces` |
+| [vfork-child-cpu-clock](bugs/vfork-child-cpu-clock.md) | mended | `tests/programs/regressions/vfork-child-cpu-clock.c` |
 | [vfork-first-outlives-term](bugs/vfork-first-outlives-term.md) | open | `tests/cases/vfork-first-outlives-term` |
 | [vfork-outruns-cpu-limit](bugs/vfork-outruns-cpu-limit.md) | mended | `tests/cases/vfork-outruns-cpu-limit` |
 | [vfork-parent-outlives-term](bugs/vfork-parent-outlives-term.md) | mended | `tests/cases/vfork-parent-outlives-term` |
 | [waiter-at-filter-stop](bugs/waiter-at-filter-stop.md) | mended | `tests/programs/regressions/waiter-at-filter-stop.c` |
+| [waiter-killed-at-home](bugs/waiter-killed-at-home.md) | open | `tests/cases/waiter-killed-at-home` |
 | [waiter-scope-unseen](bugs/waiter-scope-unseen.md) | mended | none |
-| [waiting-thread-gets-no-image](bugs/waiting-thread-gets-no-image.md) | open | `tests/cases/waiting-thread-gets-no-image` |
+| [waiting-thread-gets-no-image](bugs/waiting-thread-gets-no-image.md) | mended | `tests/cases/waiting-thread-gets-no-image` |
 | [waiting-thread-pins](bugs/waiting-thread-pins.md) | open | `tests/cases/waiting-thread-pins` |
 | [waiting-thread-stalls-job](bugs/waiting-thread-stalls-job.md) | mended | `tests/cases/waiting-thread-stalls-job` |
+| [wake-op-into-shared](bugs/mincore-into-shared.md) | mended | `tests/programs/regressions/wake-op-into-shared.c` |
 | [wake-overtakes-signal](bugs/wake-overtakes-signal.md) | mended | `tests/cases/wake-overtakes-signal` |
 | [wide-job-writes](bugs/wide-job-writes.md) | mended | `tests/cases/wide-job-writes` |
 | [woken-home-leaves-bodies](bugs/woken-home-leaves-bodies.md) | mended | `tests/cases/woken-home-leaves-bodies` |
-| [write-through-stop](bugs/low-water-through-stop.md) | open | `tests/programs/regressions/write-through-stop.c` |
+| [write-through-stop](bugs/low-water-through-stop.md) | mended | `tests/programs/regressions/write-through-stop.c` |
 | [writev-sends-changed-vector](bugs/writev-sends-changed-vector.md) | mended | `tests/cases/writev-sends-changed-vector` |
+| [wrong-line-ends-upgrade](bugs/wrong-line-ends-upgrade.md) | mended | `tests/cases/wrong-line-ends-upgrade` |
 
 ## Known before
 | ID | what goes wrong | state | test | journal |
@@ -364,15 +441,15 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | K6 | A held process that grows gets few turns or none, and whatever waits for it waits too | mended in part; the known issues have the rest | `largest-growers-wait` | [entry](bugs/large-growers-wait.md) |
 | K7 | A process that needs more than home grants is held for as long as siblings of over 64 MB compute | mended | `full-beside-large-spinner` | [entry](bugs/full-beside-spinner.md) |
 | K8 | A process that must come home for a call waits long if the siblings that fill home cannot leave | open; no new attempt | `pinned-sibling-fills-home` | [entry](bugs/no-changing-places.md) |
-| K9 | On a full home a held process runs a handler only for a repeated signal, and acts on it only once released | open; no new attempt | `repeated-signal-while-held` | [entry](bugs/slow-ctrl-c.md) |
+| K9 | On a full home a held process runs a handler only for a repeated signal, and acts on it only once released | mended in part; the known issues have the rest | `repeated-signal-while-held`, `fourth-signal-while-held` | [entry](bugs/slow-ctrl-c.md) |
 | K10 | Ctrl-C can hang a Python pool whose workers wait for its lock; a survivor takes its next semaphore a second late | open; no new attempt | `ctrl-c-delays-survivor` | [entry](cause-delayed-interrupts.md) |
 | K11 | A fatal signal waits for a hung server or disk if the parent is outside the job, in another PID namespace, or a vfork parent | open; argued incurable | `hung-first-process` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
 | K12 | The same if the parent has an `io_uring` | open; argued incurable | `hung-child-ring` | [entry](cause-fatal-signals-wait-for-the-tracer.md) |
 | K13 | A return home waits for a hung server for a page that the process has already changed | open; no new attempt | `hung-server-return` | [entry](bugs/hung-server-return.md) |
 | K14 | The keeper's read of `/proc/PID` waits for a lock that a process holds while its server hangs, and the whole job with it | open; not reproduced | none yet | [entry](bugs/look-memory-hangs.md) |
 | K15 | A snapshot's closes wait for a hung FUSE server, and so do the forks that are about to leave | open; no new attempt | `hung-server-snapshot` | [entry](families.md) |
-| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | mended in part; the known issues have the rest | `hung-disk-link`, `hung-program-at-home` | [entry](bugs/stalled-home-disk.md) |
-| K17 | A runner waits for its host's disk through a page fault | open; no new attempt | `hung-program-on-host` | [entry](bugs/host-disk-stall.md) |
+| K16 | A hung local disk at home stops a whole job, by a symbolic link that the cache follows or a page of roam's program | mended | `hung-disk-link`, `hung-program-at-home` | [entry](bugs/stalled-home-disk.md) |
+| K17 | A runner waits for its host's disk through a page fault | mended | `hung-program-on-host` | [entry](bugs/host-disk-stall.md) |
 | K18 | A hung disk under `/etc/roam` lets no job begin | mended | `hung-identity-at-start` | [entry](daemon-limits.md) |
 | K19 | Under `--on` or `--shuffle` a new program waits 15 s if home's daemon is killed while it asks for room. So can a recovery | mended | `start-waits-for-daemon` | [entry](outside-check.md) |
 | K20 | If every other node goes down at once, home takes that for its own outage and replays nothing for `outage_seconds` | open; no new attempt | `all-hosts-crash` | [entry](rejoining.md) |
@@ -381,13 +458,13 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | K23 | An owner who takes memory faster than the disk writes gets guests killed, on a host without swap | open; argued incurable | `fast-owner` | [entry](cause-owner-outruns-disk.md) |
 | K24 | A guest dies for any owner who fills a host whose disk is full, whose cache and state are on tmpfs, or whose overcommit is strict | open; no new attempt | `owner-beside-full-disk` | [entry](bugs/strict-overcommit.md) |
 | K25 | Several jobs of one user that grow faster than the daemon reacts get another of his guests killed | open; not reproduced | none yet | [entry](memory.md) |
-| K26 | Several jobs' calls of over 16 MB at one moment, or a replay, fill a host, and a guest is killed | open; no new attempt | `big-call-in-replay` | [entry](bugs/big-call-kills.md) |
+| K26 | Several jobs' calls of over 16 MB at one moment, or a replay, fill a host, and a guest is killed | mended in part; the known issues have the rest | `big-call-in-replay`, `big-calls-at-once` | [entry](bugs/big-call-kills.md) |
 | K27 | Guests grow into the room of a template or an image that is on its way, and one is killed | open; not reproduced | none yet | [entry](bugs/crowded-arrival.md) |
-| K28 | A host of 1 GB ran out of memory in 1 of 240 simulated storms. Not looked into | open; no new attempt | none yet | [entry](cause-stuck-moves.md) |
-| K29 | Memory that is filled inside a call (reads under 16 MB, `mlock`, `MADV_POPULATE_WRITE`, tmpfs) is not braked, and can fill home. Nor is any without BPF, after a set-uid program or with SIGCONT pending | open; no new attempt | `filled-inside-call` | [entry](cause-unbraked-growth.md) |
+| K28 | A host of 1 GB ran out of memory in 1 of 240 simulated storms. Not looked into | mended | `siblings_that_grow_into_the_room_of_an_arrival_do_not_fill_their_host` | [entry](bugs/simulated-host-overfilled.md) |
+| K29 | Memory that is filled inside a call (reads under 16 MB, `mlock`, `MADV_POPULATE_WRITE`, tmpfs) is not braked, and can fill home. Nor is any without BPF, after a set-uid program or with SIGCONT pending | mended in part; the known issues have the rest | `filled-inside-call`, `written-fills-home`, `populated-inside-call` | [entry](cause-unbraked-growth.md) |
 | K30 | Three jobs that grow at once beside late keepers fill their home | open; no new attempt | `late-keepers` | [entry](cause-unbraked-growth.md) |
 | K31 | Jobs that have filled their home wait a minute for each other, and then the kernel may kill a process | open; no new attempt | `second-job-kills-later` | [entry](bugs/packed-home-kills.md) |
-| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | mended in part; the known issues have the rest | `ordered-return-kills`, `shuffled-return-kills` | [entry](bugs/grown-in-return.md) |
+| K32 | An ordered return, one that ends a replay, and one to a home that other programs have filled do not wait for room; nor is room sought for growth during a return | mended in part; the known issues have the rest | `ordered-return-kills`, `shuffled-return-kills`, `forced-return-kills` | [entry](bugs/grown-in-return.md) |
 | K33 | A process whose call works only at home comes there whatever its size | mended in part; the known issues have the rest | `needed-home-too-small`, `return-beside-other-programs` | [entry](cause-signal-storm-away.md) |
 | K34 | A guest's stores and small reads fill home with shared memory unseen | open; no new attempt | `shared-reads-fill-home` | [entry](bugs/shared-growth-kills.md) |
 | K35 | Blocked writes of up to 2 MB, `sendmsg`, and writes to a terminal keep whole copies at home | open; no new attempt | `blocked-messages-fill-home` | [entry](bugs/blocked-writes-fill-home.md) |
@@ -400,11 +477,11 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | K42 | When a node's address changes, the processes on it or away from it are lost | mended | `address-change-kills`, `old-address-taken` | [entry](desktops.md) |
 | K43 | A home that is suspended for over 10 minutes loses its guests, without `--recover` | mended in part; the known issues have the rest | `long-suspend`, `unannounced-suspend` | [entry](desktops.md) |
 | K44 | Under `--recover` a starved runner digests a large call in one go, and could be taken for silent | mended | `large-digest` | [entry](cause-large-calls-copied-whole.md) |
-| K45 | A store from outside the job shows only once its writer has closed the file: on overlayfs, under `/usr`, without BPF, or in a large file on tmpfs | mended in part; the known issues have the rest | none: two tries on overlayfs did not show it, `stored-on-overlay`, `stored-under-usr`, `stored-without-bpf`, `stored-through-same-descriptor`, `stored-to-installed-library` | [entry](cause-changes-without-events.md) |
+| K45 | A store from outside the job shows only once its writer has closed the file: on overlayfs, under `/usr`, without BPF, or in a large file on tmpfs | mended in part; the known issues have the rest | none: two tries on overlayfs did not show it, `stored-on-overlay`, `stored-under-usr`, `stored-without-bpf`, `stored-through-same-descriptor`, `stored-to-installed-library`, `stored-to-tmpfs-code-without-bpf` | [entry](cause-changes-without-events.md) |
 | K46 | Changed pages outlive a truncation that has been undone, on a server or after an `mprotect` away | mended in part; the known issues have the rest | `regrown-after-mprotect`, `regrown-by-job-on-server`, `regrown-on-server` | [entry](cause-changes-without-events.md) |
-| K47 | A library on a server that is rewritten in place shows old bytes for 250 ms more; so does data if the server takes over a second, or on FUSE without `allow_other` | open; the exact way was measured, and not taken | `library-changed-on-server` | [entry](cause-changes-without-events.md) |
+| K47 | A library on a server that is rewritten in place shows old bytes for 250 ms more; so does data if the server takes over a second, or on FUSE without `allow_other` | mended in part; the known issues have the rest | `library-changed-on-server`, `changed-on-slow-server`, `changed-on-private-mount` | [entry](cause-changes-without-events.md) |
 | K48 | A private mapping misses `FUSE_NOTIFY_STORE`; so does any read if the daemon bears a trusted name | mended in part; the known issues have the rest | `server-store-in-private-map`, `server-store-in-small-map` | [entry](cause-stores-by-fuse-daemons.md) |
-| K49 | A guest misses a change that it has just been told of, if the teller saw it before the changing call returned | open; the exact way was measured, and not taken | `told-before-event` | [entry](file-cache.md) |
+| K49 | A guest misses a change that it has just been told of, if the teller saw it before the changing call returned | mended in part; the known issues have the rest | `told-before-event`, `told-before-link-event` | [entry](file-cache.md) |
 | K50 | `stat` on a host lacks what inotify does not report: a time of access set by `mmap`, blocks after writing back, `chattr` | mended in part; the known issues have the rest | `status-without-event`, `written-back-unseen` | [entry](leased-view.md) |
 | K51 | `/proc/PID/fd` lacks a guest's newest file, and `maps` its newest mapping, to a reader outside the job | mended in part; the known issues have the rest | `newest-mapping-unseen`, `newest-library-unseen` | [entry](cause-opens-seen-from-outside.md) |
 | K52 | `lsof` and `fdinfo` show an old position; an outsider's `pidfd_getfd` does not share it | mended in part; the known issues have the rest | `old-position-shown`, `position-not-shared` | [entry](file-cache.md) |
@@ -425,7 +502,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | K67 | A resumed timed wait borrows 64 bytes below the red zone | open; no new attempt | `borrowed-by-many` | [entry](bugs/borrowed-stack.md) |
 | K68 | `SO_RCVTIMEO` and `VTIME` can last twice as long after a move; `epoll_wait` and `sigtimedwait` give no EINTR after a stop | mended in part; the known issues have the rest | `stop-without-eintr`, `timeout-doubled-by-move`, `stop-in-move` | [entry](cause-vain-wakes.md) |
 | K69 | A job that has never been held or spread can see the state `t`; a sleeper can show `R` | open; no new attempt | `traced-state-shown` | [entry](cause-states-and-queues.md) |
-| K70 | An `EPOLLEXCLUSIVE` event wakes a second waiter during a move | open; no new attempt | `exclusive-in-move` | [entry](cause-states-and-queues.md) |
+| K70 | An `EPOLLEXCLUSIVE` event wakes a second waiter during a move | mended in part; the known issues have the rest | `exclusive-in-move` | [entry](cause-states-and-queues.md) |
 | K71 | A signal for one thread goes to the first: without BPF, by `sigqueue` to a stopped thread, or after a signalfd took one | open; no new attempt | `queued-for-stopped-thread` | [entry](cause-unseen-senders.md) |
 | K72 | Before Linux 6.13, without BPF, or once the first thread has exited, threads run on for 100 µs after a fatal signal | open; not reproduced | none yet | [entry](cause-unseen-senders.md) |
 | K73 | A guest takes a semaphore, or sees a store, before it handles an earlier SIGINT | open; no new attempt | `ctrl-c-from-past-holder` | [entry](cause-delayed-interrupts.md) |

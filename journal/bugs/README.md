@@ -64,8 +64,11 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 ## One by one
 | bug | what it was |
 |---|---|
+| [absurd-settings-accepted](absurd-settings-accepted.md) | Two settings that cannot work passed the check |
 | [address-change-kills](address-change-kills.md) | A change of address lost the processes on a node, or away from it |
 | [adopted-zombie-time](adopted-zombie-time.md) | A subreaper was not told of the time that an adopted zombie had spent away |
+| [advice-across-shared](advice-across-shared.md) | `MADV_DOFORK` misses shared memory inside its range |
+| [advice-in-return](advice-in-return.md) | An advice that is taken back during a return stays |
 | [advised-neighbours](advised-neighbours.md) | A move dropped advice, and `mremap` then failed |
 | [after-one-giant](after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
 | [aimed-from-outside](aimed-from-outside.md) | A signal for one thread goes to the first, if its sender is outside the job |
@@ -123,16 +126,21 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [closed-input-not-replayed](closed-input-not-replayed.md) | A replay lacks an input that has not changed |
 | [closed-read-faults](closed-read-faults.md) | A read failed with EFAULT, but had taken its bytes |
 | [cluster-jobs-omits-home](cluster-jobs-omits-home.md) | `roam jobs --cluster` left homes out without a word |
+| [confine-in-user-namespace](confine-in-user-namespace.md) | `--confine` refuses to start inside a user namespace |
 | [confined-background-modes](confined-background-modes.md) | A background command of a confined shell is not stopped for setting the modes |
+| [confined-doubles-return](confined-doubles-return.md) | A confined job's terminal doubles a carriage return now and then |
 | [confined-drops-lock](confined-drops-lock.md) | A confined job lost its caller's lock |
 | [confined-in-latin-folder](confined-in-latin-folder.md) | `--confine` failed in a folder whose name is not UTF-8 |
 | [confined-in-tmp](confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
 | [confined-input-pipe](confined-input-pipe.md) | A confined job could write to its input |
 | [confined-input-splits](confined-input-splits.md) | A confined job's related inputs came apart |
 | [confined-job-control](confined-job-control.md) | A shell inside a confined job had no job control |
+| [confined-lacks-tmpdir](confined-lacks-tmpdir.md) | A confined job keeps a `TMPDIR` that it cannot see |
 | [confined-late-lock](confined-late-lock.md) | A lock that a confined job takes on an inherited input from outside its folders ends with the job, and does not pass to its caller |
 | [confined-link-lock](confined-link-lock.md) | A lock made of a link gave EACCES in a confined job |
 | [confined-link-loop](confined-link-loop.md) | A link to itself kept every confined job from starting |
+| [confined-loses-group](confined-loses-group.md) | A confined job cannot give a file one of its user's other groups |
+| [confined-output-overtaken](confined-output-overtaken.md) | The next command's output can overtake a confined job's |
 | [confined-outsiders](confined-outsiders.md) | A confined job had a hold on its user's other processes |
 | [confined-pipe-reader-missed](confined-pipe-reader-missed.md) | A writer misses a confined reader during a shutdown |
 | [confined-plain-bytes](confined-plain-bytes.md) | A confined job's characters with the byte 0x9a are shown as `?` |
@@ -156,6 +164,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [cpu-limit-warns-twice](cpu-limit-warns-twice.md) | SIGXCPU comes twice after a stay away |
 | [cpu-timer-sender](cpu-timer-sender.md) | The signal of a CPU timer seemed to come from another process |
 | [cpu-timer-twice](cpu-timer-twice.md) | A one-shot CPU timer fired twice |
+| [cpus-upset-pytorch](cpus-upset-pytorch.md) | The thread counts that `--cpus` sets upset PyTorch and Numba |
 | [cpus-without-cores](cpus-without-cores.md) | The CPUs that `--cpus` adds are in no core, so `lscpu` and a recent GNU parallel miss them |
 | [crash-floods-link](crash-floods-link.md) | A host's crash filled its home's link |
 | [crash-kills-spawned](crash-kills-spawned.md) | A crash killed a child that another thread was spawning |
@@ -187,8 +196,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [drain-kills-large-child](drain-kills-large-child.md) | A drain sends a fork home, where the child is killed |
 | [drained-keeps-images](drained-keeps-images.md) | A drained host kept getting images |
 | [drained-terminal](drained-terminal.md) | An ignored signal made `tcdrain` fail |
+| [dropped-arguments-return](dropped-arguments-return.md) | Dropped pages of a guest's arguments come back |
 | [dropped-from-below](dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
 | [dropped-page-returns](dropped-page-returns.md) | A dropped page of a locked mapping came back |
+| [earlier-filter-ignored](earlier-filter-ignored.md) | A seccomp filter from before `roam run` does not apply on a host |
 | [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
 | [empty-wait-writes](empty-wait-writes.md) | A wait that found no child changed its `rusage` |
 | [emulated-step-lost](emulated-step-lost.md) | A first single step that the runner carries out gives no SIGTRAP |
@@ -216,6 +227,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [false-137](false-137.md) | A job that ended on a full disk was later listed as killed |
 | [family-on-disk](family-on-disk.md) | A family that has been on the disk may no longer fit anywhere |
 | [fast-owner](fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
+| [filter-ignored-away](filter-ignored-away.md) | A guest's seccomp filter does not apply on its host |
+| [filter-kills-in-move](filter-kills-in-move.md) | A move kills a program that was started under a seccomp filter |
+| [filter-trial-ends-namespace](filter-trial-ends-namespace.md) | The trial of a filter uses up a new namespace for PIDs |
 | [filtered-parent-time](filtered-parent-time.md) | A subreaper was not told of the time away of a zombie whose parent had a seccomp filter |
 | [filtered-pidfd-wait](filtered-pidfd-wait.md) | `waitpid` found nothing after a pidfd was readable, in a parent with a seccomp filter of its own |
 | [filtered-reader](filtered-reader.md) | A reader with a seccomp filter of its own missed the CPU time used away |
@@ -224,10 +238,12 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [first-zombie-time](first-zombie-time.md) | The `stat` of a zombie whose parent is outside the job lacked the time away |
 | [flagged-write-cut-short](flagged-write-cut-short.md) | A move cut a `pwritev2` that had a flag |
 | [flooded-link](flooded-link.md) | A healthy host was taken for silent while its link was flooded |
+| [follower-ends-at-reload](follower-ends-at-reload.md) | `roam events --follow` fails at each reload |
 | [fork-after-kill](fork-after-kill.md) | A child outlived a signal to its group |
 | [fork-on-disk](fork-on-disk.md) | A guest on the disk stood still at a fork |
 | [forked-again](forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
 | [forks-beside-cut](forks-beside-cut.md) | Forked workers cannot move between hosts that are cut off from each other |
+| [former-state-drains](former-state-drains.md) | A former folder of state revives a drain |
 | [full-beside-large-spinner](full-beside-large-spinner.md) | A process that filled its home was held beside a large sibling |
 | [full-beside-spinner](full-beside-spinner.md) | A process that filled its home was held for as long as a sibling computed |
 | [full-disk-host](full-disk-host.md) | A host that failed every move was chosen for ever |
@@ -244,7 +260,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [guests-arguments](guests-arguments.md) | A host's users could read guests' command lines |
 | [half-stored](half-stored.md) | Half of a store that faulted reached a shared file |
 | [handler-after-ignored](handler-after-ignored.md) | An ignored signal can reach a handler that is set just after it was sent |
+| [handler-fails-ready-calls](handler-fails-ready-calls.md) | A handler fails a guest's writes to a terminal |
 | [handler-in-vdso](handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
+| [harmless-filter-pins](harmless-filter-pins.md) | A filter that no ordinary move touches keeps a job at home |
 | [hashing-test](hashing-test.md) | A test of hashing keepers no longer made them hash |
 | [heir-reads-commands](heir-reads-commands.md) | The next holder of a name got the last one's command lines |
 | [held-cpu-timer](held-cpu-timer.md) | A process that had been held never handled its CPU timer's signal |
@@ -281,6 +299,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ignored-seen-pending](ignored-seen-pending.md) | An ignored signal showed as pending |
 | [ignored-twice-hangs](ignored-twice-hangs.md) | A wait with a mask of its own spun on a pending signal |
 | [ignored-twice-kills](ignored-twice-kills.md) | An ignored signal that was pending twice killed its process later |
+| [ignored-twin-dropped](ignored-twin-dropped.md) | An ignored signal that is pending twice is dropped twice |
 | [image-at-paused-home](image-at-paused-home.md) | A pause of home destroyed the image that home kept |
 | [image-on-drained-holder](image-on-drained-holder.md) | No replay began while the holders of its image were drained |
 | [inherited-signal-kills-helper](inherited-signal-kills-helper.md) | An inherited signal kills a script's first command |
@@ -333,11 +352,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [late-unblocked-signal](late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
 | [later-signal-wins](later-signal-wins.md) | A signal that closely followed a fatal one took its place |
+| [layout-ignored-away](layout-ignored-away.md) | A guest's addresses are random under `setarch -R` |
 | [leaps-fill-home](leaps-fill-home.md) | A handler that leaves by a jump without a call lets a held process fill its home |
 | [lent-file-stale](lent-file-stale.md) | A guest read old bytes of a lent file |
 | [lent-page-left-behind](lent-page-left-behind.md) | A page that is lent to a pipe stays behind in a move |
 | [lent-pidfd-wait](lent-pidfd-wait.md) | `waitpid` can find nothing after a pidfd from another process was readable |
 | [library-changed-on-server](library-changed-on-server.md) | A library that is rewritten on a server shows old bytes for 250 ms |
+| [library-replaced-on-server](library-replaced-on-server.md) | A guest dies when its library is replaced on a FUSE server |
 | [limit-below-deferred-open](limit-below-deferred-open.md) | A lowered hard limit on descriptors can end a guest |
 | [limited-deferred-map](limited-deferred-map.md) | `ulimit -d` killed a guest that mapped files |
 | [limited-from-outside](limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
@@ -359,12 +380,15 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [loopback-scan](loopback-scan.md) | A home could learn what listens on a host's loopback |
 | [loss-hidden-by-reload](loss-hidden-by-reload.md) | A reload on a full disk hides the losses of a running job |
 | [loss-told-in-output](loss-told-in-output.md) | Word of a loss lands in the job's output |
+| [loss-untold-after-upgrade](loss-untold-after-upgrade.md) | After a restart into another protocol, losses are not logged or counted |
 | [losses-left-out](losses-left-out.md) | `roam events --lost` left losses out without a word |
 | [losses-on-full-disk](losses-on-full-disk.md) | A job that ends on a full disk never records its last losses |
 | [lost-body-runs-on](lost-body-runs-on.md) | A body that home had given up ran on after its host's pause |
 | [lost-breakpoint](lost-breakpoint.md) | A breakpoint instruction raised no SIGTRAP |
 | [lost-command](lost-command.md) | The command on record for a lost process gave another answer |
 | [lost-command-altered](lost-command-altered.md) | The command for a lost process ran on other input |
+| [lost-command-misnamed](lost-command-misnamed.md) | The command of a lost process can run another program |
+| [lost-command-misread](lost-command-misread.md) | Bash misreads the first word of a lost process's command |
 | [lost-fork-reruns-job](lost-fork-reruns-job.md) | The command on record for a lost fork ran its whole job again |
 | [low-water-cut-short](low-water-cut-short.md) | A move or an ignored signal cut a read below its low-water mark |
 | [low-water-recvmsg](low-water-recvmsg.md) | A move or an ignored signal can end a `recvmsg` with fewer bytes than its socket's `SO_RCVLOWAT` |
@@ -379,6 +403,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [many-stat-files](many-stat-files.md) | A monitor used up its room for seccomp filters |
 | [many-windows](many-windows.md) | A keeper's marks in a mapped file had no limit |
 | [mapped-both-ways](mapped-both-ways.md) | A private mapping missed stores through a shared one |
+| [mapped-files-unlisted](mapped-files-unlisted.md) | A guest's `maps` and `map_files` disagree |
 | [mask-in-flood](mask-in-flood.md) | During a flood of ignored signals, a handler ran with that signal blocked |
 | [memory-by-creat](memory-by-creat.md) | A write to memory that was opened by creat was lost |
 | [memory-holder-leaves](memory-holder-leaves.md) | A write to a guest's memory is lost if the writer left first |
@@ -389,6 +414,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [mergeable-hangs-move](mergeable-hangs-move.md) | Mergeable memory hangs a move |
 | [metrics-miss-users](metrics-miss-users.md) | The metrics count the waiting work of twelve users only |
 | [metrics-name-users](metrics-name-users.md) | The page of metrics named users |
+| [mincore-into-shared](mincore-into-shared.md) | `mincore` cannot write to shared memory on a host |
 | [missed-wakeup](missed-wakeup.md) | A process slept through a semaphore that became zero |
 | [mixed-read-buffer](mixed-read-buffer.md) | A read into a mostly shared buffer was held for memory that it did not need |
 | [move-before-verdict](move-before-verdict.md) | A process moved to a host just before that was declared lost |
@@ -400,6 +426,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [moved-read-drops-write](moved-read-drops-write.md) | A write was lost after a move during a read from FUSE |
 | [moved-read-skips-call](moved-read-skips-call.md) | A call was skipped after a move during a read from FUSE |
 | [moved-state-ends-job](moved-state-ends-job.md) | A running job counted as killed once its file had been copied |
+| [moved-state-undrains](moved-state-undrains.md) | A reload that changes `state` ends a drain |
 | [moved-waiter-unrecovered](moved-waiter-unrecovered.md) | A semaphore's waiter that had been moved could not be replayed |
 | [mutual-reach](mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
 | [name-twice-after-restore](name-twice-after-restore.md) | A restored first machine can give out the name of a member that is off |
@@ -458,6 +485,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [pinned-by-sibling](pinned-by-sibling.md) | Under `--recover`, a file that a guest has unmapped stays open until its next image, so another process cannot lease it, or free its room on a roomy disk |
 | [piped-question](piped-question.md) | A confined job can ask the terminal emulator a question through a pipe |
 | [planted-link](planted-link.md) | A link that a confined job has left leads its user's shell outside |
+| [playbook-skips-failed-install](playbook-skips-failed-install.md) | The playbook does not repeat an installation that has failed |
 | [poisoned-cache](poisoned-cache.md) | One home could change a library that another home's job had mapped |
 | [populate-kills](populate-kills.md) | `MAP_POPULATE` got a process killed |
 | [populated-map-changes](populated-map-changes.md) | A populated mapping followed its file |
@@ -468,6 +496,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [private-mount](private-mount.md) | A program on a private FUSE mount stayed at home |
 | [proc-cpu-time](proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](profile-wrong-thread.md) | A profiler's signals all went to the main thread |
+| [protection-in-return](protection-in-return.md) | A protection that is given back during a return gives EFAULT |
+| [purge-beside-mounted-cache](purge-beside-mounted-cache.md) | A purge fails if the cache is a mount point, and leaves the node's key |
 | [queued-in-crowd](queued-in-crowd.md) | Queued signals back up on crowded nodes |
 | [quit-in-outage](quit-in-outage.md) | SIGQUIT did not end a process during an outage |
 | [racing-replay-gives-up](racing-replay-gives-up.md) | A hopeless replay of racing threads took minutes to end |
@@ -500,6 +530,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [refused-type-ahead](refused-type-ahead.md) | Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI` |
 | [regrown-from-outside](regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
 | [regrown-map](regrown-map.md) | Changed pages of a private mapping outlived a truncation |
+| [regrown-on-server](regrown-on-server.md) | On a server, changed pages outlive a truncation from outside that has been undone |
 | [regrown-unseen](regrown-unseen.md) | Changed pages outlived a truncation that had been undone |
 | [rehearsal-outlives-term](rehearsal-outlives-term.md) | A rehearsed answer outlived its term |
 | [rehearsed-own-link](rehearsed-own-link.md) | A rehearsal followed a link to the keeper's descriptors |
@@ -520,6 +551,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [removal-never-told](removal-never-told.md) | IN_DELETE_SELF never came |
 | [removed-folder-lives](removed-folder-lives.md) | An open folder outlived its removal |
 | [renamed-input-not-replayed](renamed-input-not-replayed.md) | A renamed input on a short disk is lost to a replay |
+| [renewal-after-upgrade](renewal-after-upgrade.md) | With `--lifetime`, a restart into another protocol loses guests later |
 | [renewed-pool-stays-home](renewed-pool-stays-home.md) | A pool that renews its workers never leaves home |
 | [repeated-signal-while-held](repeated-signal-while-held.md) | A held program did not act on a second SIGUSR1 |
 | [replaced-mapping](replaced-mapping.md) | A process could not come home after it had mapped one file over another |
@@ -582,14 +614,20 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-after-rename](rewound-after-rename.md) | A rewound process read a newer input after renaming another file |
 | [rewound-after-seek](rewound-after-seek.md) | A rewound process read newer bytes after a seek |
 | [rewound-after-two-lengths](rewound-after-two-lengths.md) | A rewound process gets the second of two lengths for both |
+| [rewound-after-wait](rewound-after-wait.md) | A rewound process ends because a file that it had waited for has come |
 | [rewound-append-hides-write](rewound-append-hides-write.md) | An append hides later writes from a rewound process |
 | [rewound-asked-twice](rewound-asked-twice.md) | A rewound process that had asked twice got a newer length |
 | [rewound-beside-growing-log](rewound-beside-growing-log.md) | A rewound process ended because a log that it tested for had grown |
+| [rewound-beside-opener](rewound-beside-opener.md) | A rewound process ends because another opens the file that it maps |
+| [rewound-cached-miss](rewound-cached-miss.md) | A host hid from home that a rewound process had missed a file |
+| [rewound-earlier-holder](rewound-earlier-holder.md) | A rewound process loads the newer store of an earlier holder |
 | [rewound-file-appears](rewound-file-appears.md) | A rewound process finds a file that was missing |
 | [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
+| [rewound-folder-times](rewound-folder-times.md) | A rewound process gets a newer time of a folder |
 | [rewound-in-wait](rewound-in-wait.md) | A process that is rewound in a wait for a file can end by SIGPWR |
 | [rewound-later-length](rewound-later-length.md) | A rewound process gets the length of a file that changed after the rewinding |
 | [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |
+| [rewound-miss-unowed](rewound-miss-unowed.md) | A rewound process finds a file that was missing, if only a position had shown its progress |
 | [rewound-other-answer](rewound-other-answer.md) | A rewound process can get a newer answer on whether a file exists, on its times, or from `fstat`. Once it has stored to shared memory or is at home, it can also load another's newer store, or a rewrite that lengthens the file, through a mapping that it may write |
 | [rewound-other-input](rewound-other-input.md) | A rewound process read a newer input |
 | [rewound-other-library](rewound-other-library.md) | A rewound process went on with a rewritten library |
@@ -598,17 +636,21 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-other-mode](rewound-other-mode.md) | A rewound process gets a newer mode |
 | [rewound-other-status](rewound-other-status.md) | A rewound process gets a newer status, or newer bytes in a writable mapping |
 | [rewound-other-store](rewound-other-store.md) | A rewound process loads another's newer store |
+| [rewound-own-chmod](rewound-own-chmod.md) | A rewound process's own chmod hides another's append |
 | [rewound-own-rename](rewound-own-rename.md) | A rewound process ends by its own rename through a link |
+| [rewound-own-tmpfile](rewound-own-tmpfile.md) | A temporary file frees a rewound process of all that it is owed in a folder |
 | [rewound-own-write](rewound-own-write.md) | A rewound process is ended by its own write |
 | [rewound-past-watcher](rewound-past-watcher.md) | A process was rewound past reads that its parent had seen |
 | [rewound-reached-pipe](rewound-reached-pipe.md) | A rewinding dropped bytes that another had written into its pipe |
 | [rewound-read-again](rewound-read-again.md) | A rewound process is ended for bytes that it has read again |
 | [rewound-renamed-status](rewound-renamed-status.md) | A rename hides a newer length from a rewinding |
 | [rewound-returned-token](rewound-returned-token.md) | A rewinding misses another process that reads from its pipe and writes the same back |
+| [rewound-round-unowed](rewound-round-unowed.md) | A rewound process finds a file that it had missed in a loop |
 | [rewound-shared-output](rewound-shared-output.md) | A line in a shared log ended a rewound process |
 | [rewound-stored-file-grows](rewound-stored-file-grows.md) | A rewound process ended at an append to a file that it had stored to |
 | [rewound-stored-file-written](rewound-stored-file-written.md) | A rewound process ends at another's write to a file that it maps |
 | [rewound-taken-pipe](rewound-taken-pipe.md) | A rewinding missed another's use of its pipes |
+| [rewound-wait-opens-once](rewound-wait-opens-once.md) | A rewound process ends after a wait in which it opened a file once |
 | [rewritten-input](rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-negative-timeout](ring-negative-timeout.md) | A wait for an io_uring never ended, if a part of its timeout was negative |
 | [ring-read-time](ring-read-time.md) | A read through an io_uring lacks the CPU time used away |
@@ -622,6 +664,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [second-pool-out-of-step](second-pool-out-of-step.md) | A second pool does not start in step |
 | [second-reload-kills](second-reload-kills.md) | Two SIGHUPs a few milliseconds apart killed the daemon |
 | [server-store-in-private-map](server-store-in-private-map.md) | A private mapping missed bytes that a FUSE daemon had pushed |
+| [service-filter-kills-run](service-filter-kills-run.md) | `roam run` dies under a service's seccomp filter |
 | [settings-misread](settings-misread.md) | Settings that cannot be meant pass the check |
 | [settings-out-of-reach](settings-out-of-reach.md) | A dangling link to the settings counts as no settings |
 | [shared-advice-stays](shared-advice-stays.md) | Advice stays on a shared mapping |
@@ -640,6 +683,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [shutdown-gives-up-early](shutdown-gives-up-early.md) | A shutdown gives up a large guest sooner than it did |
 | [shutdown-in-arrival](shutdown-in-arrival.md) | A process went on moving to a host that was shutting down |
 | [shutdown-in-upgrade](shutdown-in-upgrade.md) | During an upgrade, a clean reboot loses a guest beside an idle host |
+| [shutdown-in-vfork](shutdown-in-vfork.md) | A clean shutdown loses a large guest that is in a long `vfork` |
 | [shutdown-misses-room](shutdown-misses-room.md) | Guests did not find the few nodes with room before a shutdown |
 | [shutdown-of-growing-family](shutdown-of-growing-family.md) | A family outgrows an equal host as it leaves for a shutdown |
 | [shutdown-takes-last-image](shutdown-takes-last-image.md) | A clean shutdown takes the last image of a process that is being replayed |
@@ -649,11 +693,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [sibling-left-behind](sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
 | [signal-kills-held](signal-kills-held.md) | A signal killed held processes that would have handled it |
+| [signal-slips-before-poll](signal-slips-before-poll.md) | A guest's handler ran just before the `poll` that it should cut short |
 | [signalfd-cpu-time](signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
 | [signalled-too-late](signalled-too-late.md) | A test signalled a process that had already ended |
 | [sigpipe-sender](sigpipe-sender.md) | The SIGPIPE of a resumed write named the keeper as its sender |
 | [silent-host-time](silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time (**partly open**) |
 | [silent-runner](silent-runner.md) | A starved runner that copies a large call is taken for dead |
+| [simulated-host-overfilled](simulated-host-overfilled.md) | A simulated host of 1 GB runs out of memory |
 | [site-read-only-wins](site-read-only-wins.md) | A job could write in a folder of the site's `read_only` |
 | [sleepers-cost-owner](sleepers-cost-owner.md) | A guest with 2,000 sleeping threads costs its host's owner an eighth of a core |
 | [slow-calls-of-many-jobs](slow-calls-of-many-jobs.md) | The slow calls of many jobs filled their home |
@@ -703,6 +749,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stopped-replay](stopped-replay.md) | A replay computed on after its parent had seen it stop |
 | [stopped-write-doubled](stopped-write-doubled.md) | A part of a write was made twice |
 | [stored-from-outside](stored-from-outside.md) | A private mapping missed stores by a process outside the job |
+| [stored-to-installed-library](stored-to-installed-library.md) | A store to a library under `/usr`, or to an executable file without BPF, showed late or never |
 | [stores-unseen](stores-unseen.md) | A store from outside the job showed only once its writer had closed the file |
 | [strict-overcommit](strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
 | [strict-seccomp](strict-seccomp.md) | Seccomp's strict mode could not be entered |
@@ -727,6 +774,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [timer-id-as-sender](timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
 | [timer-runs-ahead](timer-runs-ahead.md) | On a host a CPU timer ran ahead of the CPU clock, and over moves it fell behind |
 | [tiny-stack](tiny-stack.md) | A patched call wrote below a very small stack |
+| [token-for-many-in-upgrade](token-for-many-in-upgrade.md) | A token for many machines admits one while the first machine awaits its upgrade from 0.1.0 |
 | [told-before-event](told-before-event.md) | A guest misses a change whose call has not returned yet |
 | [too-many-threads-stall](too-many-threads-stall.md) | A process with too many threads was stopped again and again |
 | [topology-not-copied](topology-not-copied.md) | Under `--cpus`, `cp` refuses a topology file and `lscpu` adds a socket |
@@ -744,6 +792,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [unfinished-calls](unfinished-calls.md) | Four calls were not resumed exactly |
 | [unfinished-on-full-disk](unfinished-on-full-disk.md) | A full disk after a power cut costs the list of unfinished processes |
 | [unforced-memory](unforced-memory.md) | With `proc_mem.force_override=ptrace` processes cannot move, and `roam doctor` does not say so |
+| [units-ignore-socket](units-ignore-socket.md) | With the setting `socket`, a shutdown or a suspend loses every guest |
 | [unmap-and-fork](unmap-and-fork.md) | A child had a mapping that its deputy lacked |
 | [unmet-member-not-revoked](unmet-member-not-revoked.md) | After a restore, a member that no running node has met cannot be revoked |
 | [unprotect-goes-home](unprotect-goes-home.md) | Making a page writable again takes a trip home |
@@ -751,6 +800,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [unreachable-relay](unreachable-relay.md) | Each mapped file waited for a feeder that was out of reach |
 | [unrewound-same-input](unrewound-same-input.md) | A process is not rewound although its input has the same bytes |
 | [unseen-growth](unseen-growth.md) | Growth at home that only samples see can get a worker killed |
+| [unshared-table-reads-other-file](unshared-table-reads-other-file.md) | A thread with descriptors of its own reads another thread's file |
 | [unspread-without-bpf](unspread-without-bpf.md) | Without BPF, a program on overlayfs or tmpfs never leaves home |
 | [untraced-child](untraced-child.md) | An untraced child could not write, sleep or exec |
 | [untraced-clone3](untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
@@ -762,6 +812,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [valgrind-killed](valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [vectored-read-kills](vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
 | [vectored-write-in-pieces](vectored-write-in-pieces.md) | The rest of a moved `writev` goes buffer by buffer |
+| [vfork-child-cpu-clock](vfork-child-cpu-clock.md) | A `vfork` child on a host reads its parent's CPU clock |
 | [vfork-first-outlives-term](vfork-first-outlives-term.md) | At home, a fatal signal for a job's first process waits until its `vfork` child execs or ends |
 | [vfork-orphan-home](vfork-orphan-home.md) | An orphan of `vfork` cannot come home before its exec |
 | [vfork-orphan-lost](vfork-orphan-lost.md) | An orphan of `vfork` is not recovered |
@@ -789,6 +840,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [writev-sends-changed-vector](writev-sends-changed-vector.md) | A resumed writev writes its changed vector as data |
 | [written-in-outage](written-in-outage.md) | In an outage, process_vm_writev returned and was lost |
 | [written-memfd](written-memfd.md) | A private mapping of a memfd missed later writes |
+| [wrong-line-ends-upgrade](wrong-line-ends-upgrade.md) | A mistake in the settings makes a node forget its upgrade |
 | [young-workers-killed](young-workers-killed.md) | Workers that filled their home in their first moments were killed |
 | [zeros-never-return](zeros-never-return.md) | A guest that had read many zeros never came home from an older host |
 | [zombie-cpu-time](zombie-cpu-time.md) | A zombie's `stat` left out the time that it had spent away |
