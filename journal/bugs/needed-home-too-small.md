@@ -16,6 +16,10 @@ To let it wait was rejected: nothing could end that wait.
 ## Test
 `tests/cases/needed-home-too-small`.
 
+## A stale report
+The case later failed 7 of 24 runs at 1505b09d. The count of pages is believed only as far as the host's last report agrees, since older kernels count zeros that were only read. A guest that had grown from under 500 MB since then came home all the same.
+Its host now reports before it passes on a call that needs home. Another thread can still grow between that and the freeze.
+
 ## Cost
 None for a process that could have arrived.
 

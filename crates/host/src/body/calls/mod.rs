@@ -354,6 +354,10 @@ impl Body {
     /// The thread stays where it is until the request is answered or withdrawn.
     pub(super) fn ask(&mut self, tid: Pid, mut request: Request, then: Then) -> anyhow::Result<()> {
         self.follow_semaphores(tid, &mut request, &then);
+        // Home judges by its size whether it can come, and it may have grown much since the last report.
+        if matches!(request, Request::GoHome { .. }) {
+            self.session.tell_reports();
+        }
         self.await_reply(tid, &request, then)?;
         self.submit(tid, request)
     }
