@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 249 | 75 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 251 | 77 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -123,6 +123,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [buffer-lost-to-brk](bugs/buffer-lost-to-brk.md) | mended | `tests/cases/buffer-lost-to-brk` |
 | [buffer-mapped-in-read](bugs/buffer-changed-in-read.md) | mended | `tests/programs/regressions/buffer-mapped-in-read.c` |
 | [cached-input-refuses-lease](bugs/cached-input-refuses-lease.md) | open | `tests/cases/cached-input-refuses-lease` |
+| [calls-stand](bugs/evacuated-at-queue.md) | mended | `tests/cases/calls-stand` |
 | [closed-folder-hides-link](bugs/closed-folder-hides-link.md) | mended | `tests/cases/closed-folder-hides-link` |
 | [closed-input-not-replayed](bugs/closed-input-not-replayed.md) | mended | `tests/cases/closed-input-not-replayed` |
 | [closed-read-faults](bugs/closed-read-faults.md) | mended | `tests/programs/regressions/closed-read-faults.c` |
@@ -203,6 +204,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [larger-guests-allocate](bugs/filled-inside-call.md) | open | `tests/cases/larger-guests-allocate` |
 | [late-child-survives](bugs/late-child-survives.md) | mended | `tests/cases/late-child-survives` |
 | [late-growers-fill-home](bugs/late-growers-fill-home.md) | mended | `tests/cases/late-growers-fill-home` |
+| [late-signal-cuts-sleep](bugs/late-signal-cuts-sleep.md) | open | `tests/cases/late-signal-cuts-sleep` |
 | [later-queued-signal-wins](bugs/later-signal-wins.md) | open | `tests/programs/regressions/later-queued-signal-wins.c` |
 | [later-signal-wins](bugs/later-signal-wins.md) | mended | `tests/cases/later-signal-wins` |
 | [layout-ignored-away](bugs/layout-ignored-away.md) | mended | `tests/programs/regressions/layout-ignored-away.c` |
@@ -215,6 +217,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [locked-zeros-not-resident](bugs/locked-zeros-not-resident.md) | mended | `tests/cases/locked-zeros-not-resident` |
 | [long-losses-forgotten](bugs/long-losses-forgotten.md) | mended | `tests/cases/long-losses-forgotten` |
 | [long-socket-hosts-nothing](bugs/long-socket-hosts-nothing.md) | mended | `tests/cases/long-socket-hosts-nothing` |
+| [loss-between-daemons](bugs/loss-untold-after-upgrade.md) | mended | `tests/cases/loss-between-daemons` |
 | [loss-hidden-by-reload](bugs/loss-hidden-by-reload.md) | mended | `tests/cases/loss-hidden-by-reload` |
 | [loss-told-in-output](bugs/loss-told-in-output.md) | mended | `tests/cases/loss-told-in-output` |
 | [loss-untold-after-upgrade](bugs/loss-untold-after-upgrade.md) | mended | `tests/cases/loss-untold-after-upgrade` |
@@ -396,6 +399,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [stuck-on-full-disk](bugs/stuck-on-full-disk.md) | mended | `tests/cases/stuck-on-full-disk` |
 | [third-pool-out-of-step](bugs/third-pool-out-of-step.md) | open | `tests/cases/third-pool-out-of-step` |
 | [thread-reads-uncounted](bugs/thread-reads-uncounted.md) | open | `tests/cases/thread-reads-uncounted` |
+| [ticks-starve-sleep](bugs/ticks-starve-sleep.md) | open | `tests/cases/ticks-starve-sleep` |
 | [too-many-threads-stall](bugs/too-many-threads-stall.md) | mended | `tests/cases/too-many-threads-stall` |
 | [topology-not-copied](bugs/topology-not-copied.md) | mended | `tests/cases/topology-not-copied` |
 | [turns-leave-too-little](bugs/late-growers-fill-home.md) | open | `tests/cases/turns-leave-too-little` |

@@ -83,5 +83,13 @@ These are single runs of the parts of each check, with its own options and new s
 
 Not run: the two balance runs, a large storm with hosts that are short of memory, and `matrix::further` with `RestlessTracers`.
 
+## Since 1505b09d
+| command | near | result |
+|---|---|---|
+| `make check-package` | aa6c17d2 | passed, in 826 s |
+| `make check-stress` | 50ee75f2 | all 125 passed |
+| `make check-random` | 50ee75f2 | **one of 12 failed**, by [an open bug](bugs/ignored-twin-dropped.md) that b1890f55 has too |
+| the simulated storm, 240 seeds | 50ee75f2 | **23 failed** (K128) |
+
 ## Marked cases for what is left
 `tests/cases/only-handlers-run` shows a guest that runs nothing but handlers on a flooded link.

@@ -350,6 +350,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [late-growth](late-growth.md) | A guest that grew fast was killed |
 | [late-sample-kills](late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
+| [late-signal-cuts-sleep](late-signal-cuts-sleep.md) | A delayed signal ends a sleep that began long after it was sent |
 | [late-unblocked-signal](late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
 | [later-signal-wins](later-signal-wins.md) | A signal that closely followed a fatal one took its place |
 | [layout-ignored-away](layout-ignored-away.md) | A guest's addresses are random under `setarch -R` |
@@ -766,6 +767,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [thread-reads-uncounted](thread-reads-uncounted.md) | A thread's own `io` under `/proc` lacks the reads that its host has answered |
 | [threaded-terminal](threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [ticking-small-home](ticking-small-home.md) | A guest under a fast timer is brought to a home that it does not fit |
+| [ticks-starve-sleep](ticks-starve-sleep.md) | A fast timer keeps a guest's sleep from ending |
 | [timeout-doubled-by-move](timeout-doubled-by-move.md) | A socket's timeout can last twice as long after a move |
 | [timeout-set-by-another](timeout-set-by-another.md) | An ignored signal makes a read fail, if another process has given the socket its timeout |
 | [timeout-while-held](timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
