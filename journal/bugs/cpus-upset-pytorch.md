@@ -19,5 +19,5 @@ For Numba the variable is not only a default, but the most that a program may as
 The cost: joblib then gives each worker its share of the CPUs as MKL's threads, which is more than one in a pool that is narrower than `--cpus` (`tests/cases/narrow-pool-mkl-threads`, which is expected to fail). Numba is as it was.
 
 ## Test
-`tests/cases/cpus-upset-pytorch`, which is expected to fail. It makes PyTorch's check of the variables, or asks the real one if `TORCH` names a Python.
+`tests/cases/cpus-upset-pytorch`. It makes PyTorch's check of the variables, or asks the real one if `TORCH` names a Python.
 Numba is not among the tests' packages, so it has a line in `tests/cases/unshown.txt`.
