@@ -127,6 +127,12 @@ int main(int count, char **words) {
         case 'A':
             while (access("go", F_OK)) await(".", "input");
             break;
+        case 'V':
+            while (access("go", F_OK) && !close(open("progress", O_RDONLY)) && access("stop", F_OK)) await(".", "input");
+            break;
+        case '2':
+            while (access("go", F_OK) && !close(open("progress", O_RDONLY))) await(".", "input");
+            break;
         case 'J': pthread_create(&(pthread_t){0}, NULL, find_go, NULL); break;
         case 'D':
             for (int is_missing = access("go", F_OK); is_missing && !has_found;) await(".", NULL);
