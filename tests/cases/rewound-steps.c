@@ -42,6 +42,11 @@ static void *chmod_when_due(void *nothing) {
     return chmod("input", 0600) ? nothing : rename_when_due(nothing);
 }
 
+static void *set_access_time_when_due(void *nothing) {
+    await("due", NULL);
+    return utimensat(AT_FDCWD, "input", (struct timespec[]){{0, UTIME_NOW}, {0, UTIME_OMIT}}, 0) ? nothing : rename_when_due(nothing);
+}
+
 static void *scratch_when_due(void *nothing) {
     await("due", NULL);
     return close(open(".", O_TMPFILE | O_RDWR, 0600)) ? nothing : rename_when_due(nothing);
@@ -140,6 +145,7 @@ int main(int count, char **words) {
         case '?': strcpy(text, access("go", F_OK) ? "first" : "other"); break;
         case 'K': pthread_create(&(pthread_t){0}, NULL, scratch_when_due, NULL); break;
         case 'Y': pthread_create(&(pthread_t){0}, NULL, chmod_when_due, NULL); break;
+        case '3': pthread_create(&(pthread_t){0}, NULL, set_access_time_when_due, NULL); break;
         case 'C': bad = chmod("input", 0600); break;
         case 'U': bad = unlink("input"); break;
         case 'Q': await("end", NULL); break;
