@@ -1,6 +1,6 @@
 # `roam kill` leaves held scripts to run their commands
 
-Found by a model testing the researcher's commands, at 93e5b235. 1505b09d and b1890f55 have it too. Still open; no fix has been tried.
+Found by a model testing the researcher's commands, at 93e5b235. 1505b09d and b1890f55 have it too.
 
 ## How it shows
 A job starts bash scripts that have `trap 'rm -f scratch' EXIT` and then run a simulation. `roam kill` is given while they are held.
@@ -11,5 +11,16 @@ Natively all end at once. That breaks U5, B6 and R2. With dash and `trap '...; e
 It is the first cause of [ctrl-c-misses-shells-child](ctrl-c-misses-shells-child.md), whose cure is only for SIGINT and SIGQUIT (`is_for_group` in `catching_up.rs`).
 With a trap on EXIT, bash handles SIGTERM. Catching up gives it the signal just before its fork, where bash only notes it, forks, and waits for a child that never had the signal.
 
+## Fix
+SIGTERM and SIGHUP are inherited too, and `roam kill` counts as a signal for a group. Unlike a key they do not come before the heir's first effect, so a short helper
+[still ends by itself](inherited-signal-kills-helper.md). The cost: a script that traps SIGTERM and goes on can lose a first command that computes for over 10 ms or waits.
+
+With that alone, 5 to 14 commands were left in some runs. An heir got what was left of its parent's turn by the clock, which on a busy home is nothing. It then took the signal
+before its exec, where bash's handler drops it. It now gets the CPU time that its parent has not used.
+
+## What is left
+One command of 16 was left in 1 of 12 runs. Its shell had just been let go, and the signal met the child between its fork and its exec. Native runs have that race too, for
+microseconds; tracing stretches it to milliseconds.
+
 ## Test
-`tests/cases/kill-misses-shells-command`, which is expected to fail. It failed 3 of 3 runs. It passes with `CONTROL=1`, which leaves roam out, and with `CONTROL=2`, which leaves the trap out.
+The first two forms of `tests/cases/ctrl-c-misses-shells-child` have shells that are all held. What is left shows in `tests/cases/kill-misses-shells-command`, which is expected to fail. It passes with `CONTROL=1`, which leaves roam out, and with `CONTROL=2`, which leaves the trap out.

@@ -52,6 +52,13 @@ impl Broadcast {
         *latest = Some((signal, Instant::now(), pids));
     }
 
+    pub fn has_just_sent(&self, pid: Pid, signal: i32) -> bool {
+        let latest = self.latest.borrow();
+        latest
+            .as_ref()
+            .is_some_and(|(it, sent, pids)| *it == signal && sent.elapsed() < CROSSING && pids.contains(&pid))
+    }
+
     /// The process has stopped. If it has yet to take the signal, that stop was under way when the signal was sent.
     pub fn note_stopped(&self, pid: Pid, tracer: &Tracer) {
         let latest = self.latest.borrow();

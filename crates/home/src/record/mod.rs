@@ -4,6 +4,7 @@ mod accounts;
 mod arguments;
 mod broadcast;
 mod children;
+mod lineage;
 pub mod memory_files;
 mod sample;
 mod table;
@@ -32,6 +33,7 @@ pub use self::accounts::Accounts;
 pub use self::broadcast::Broadcast;
 use self::children::Children;
 pub use self::children::Legacy;
+use self::lineage::Lineage;
 use self::sample::Sampler;
 pub use self::table::Processes;
 use self::timeline::{ProcessTimeline, Standing};
@@ -46,6 +48,7 @@ use crate::trace::spare::Spare;
 pub struct Record {
     pub pid: Pid,
     pub parent: Option<Pid>,
+    pub lineage: Lineage,
     /// Who will wait for it: its parent, or whoever has adopted it.
     pub reaper: Locked<Option<Pid>>,
     pub wakeup: Wakeup,
@@ -205,13 +208,14 @@ impl Facts {
 }
 
 impl Record {
-    fn new(pid: Pid, parent: Option<Pid>) -> Self {
+    fn new(pid: Pid, parent: Option<Pid>, lineage: Lineage) -> Self {
         let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
         let (spare, invocation, slow_arguments) = Default::default();
         let (copies, has_turn, peak_bytes) = (Copies::new(Place::Home).into(), Locked::new(false), Locked::new(0));
         Self {
             pid,
             parent,
+            lineage,
             reaper: Locked::new(parent),
             wakeup,
             inbox,

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use roam_os::locked::Locked;
 use roam_protocol::Pid;
 
-use super::Record;
+use super::{Lineage, Record};
 
 #[derive(Default)]
 pub struct Processes(Locked<BTreeMap<Pid, Arc<Record>>>);
 
 impl Processes {
     pub fn add(&self, pid: Pid, parent: Option<Pid>) -> Arc<Record> {
-        let record = Arc::new(Record::new(pid, parent));
+        let lineage = Lineage::below(parent.and_then(|parent| self.get(parent)).as_ref().map(|it| &it.lineage));
+        let record = Arc::new(Record::new(pid, parent, lineage));
         self.0.borrow_mut().insert(pid, record.clone());
         record
     }

@@ -47,7 +47,16 @@ pub fn has_effect(call: &Registers) -> bool {
     }
 }
 
-/// The thread has just looked the path up, so the keeper does without whatever would wait for a server.
+/// Whether the call may make a regular file, or open one in that way.
+pub fn may_make_file(thread: &Tracee, call: &Registers) -> bool {
+    let (Some(open), args) = (Open::of(call.orig_rax), call.args()) else { return false };
+    let folder = open.folder.map_or(libc::AT_FDCWD, |at| args[at] as i32);
+    let found = || named(thread, folder, args[open.path?]);
+    open.flags.map_or(call.orig_rax == libc::SYS_creat as u64, |at| args[at] as i32 & libc::O_CREAT != 0)
+        && found().is_none_or(|file| FileType::from_raw_mode(file.stx_mode.into()).is_file())
+}
+
+/// The keeper does without whatever would wait for a server.
 fn named(thread: &Tracee, folder: i32, address: u64) -> Option<Statx> {
     let mut bytes = [0; libc::PATH_MAX as usize];
     let mut len = thread.peek_some(address, &mut bytes[..(PAGE - address % PAGE) as usize]);

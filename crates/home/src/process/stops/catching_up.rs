@@ -7,8 +7,9 @@
 //! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
 //! (journal/bugs/signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
 //!
-//! A SIGINT or SIGQUIT for a whole group natively reaches the children that the process would have had by then. So those that it has
-//! while it catches up are its heirs: they get the signal too (journal/bugs/ctrl-c-misses-shells-child.md).
+//! A signal that asks a whole group to end natively reaches the children that the process would have had by then. So those that it has
+//! while it catches up are its heirs: they get the signal too (journal/bugs/ctrl-c-misses-shells-child.md). And a forebear that handles
+//! such a signal may delete unfinished files, so none is made after that (journal/bugs/interrupted-make-keeps-targets.md).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -22,11 +23,12 @@ use roam_os::procfs::{CoreTimes, Fields, Stat};
 use roam_os::sendings;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
+use roam_protocol::local::asks_to_end;
 use tokio::time::Instant;
 
 use crate::process::Process;
 use crate::process::thread::Thread;
-use crate::record::Mail;
+use crate::record::{Mail, Record};
 use crate::trace::disposition::Action;
 use crate::trace::fresh_files;
 use crate::turns::Ticket;
@@ -166,7 +168,7 @@ impl CatchUp {
     pub fn legacy(&self, parent: Pid) -> Option<Legacy> {
         let it = self.under_way.as_ref().filter(|it| it.tid == parent)?;
         let signals = it.signals.iter().filter(|info| it.aimed & signal_bit(info.signal()) == 0).copied().collect();
-        Some(Legacy { signals, owed: it.time_left(), process_group: it.process_group })
+        Some(Legacy { signals, owed: it.cpu_time_left(), process_group: it.process_group })
     }
 
     pub fn keep_until_exec(&mut self, child: Pid, legacy: Option<Legacy>) {
@@ -277,15 +279,24 @@ impl Process {
             self.catch_up.debt = Debt::None;
             return self.end_catching_up().map(|()| false);
         }
+        let is_for_group = self.is_for_group(info);
         for it in self.catch_up.under_way.iter_mut() {
             it.signals.push_back(info);
             it.count += 1;
-            it.aimed |= if is_for_group(info, self.pid) { 0 } else { signal_bit(info.signal()) };
+            it.aimed |= if is_for_group { 0 } else { signal_bit(info.signal()) };
             if let Stage::Waiting { impatient_at } = &mut it.stage {
                 impatient_at.get_or_insert(Instant::now() + PATIENCE);
             }
         }
         Ok(true)
+    }
+
+    /// Only for those by which a user ends a command. Any other would kill a script's first helper, which natively has long ended.
+    fn is_for_group(&self, info: SignalInfo) -> bool {
+        let signal = info.signal();
+        let was_for_all =
+            || sendings::was_for_group(self.pid.0, signal) || self.job.broadcast.has_just_sent(self.pid, signal);
+        asks_to_end(signal) && (info.code() == libc::SI_KERNEL || info.code() == libc::SI_USER && was_for_all())
     }
 
     /// For a thread that is about to be parked, after which nothing shows what its last call was.
@@ -360,12 +371,14 @@ impl Process {
         }
     }
 
-    /// For a newborn. It may set its handlers first, but takes the signals before it has any effect.
+    /// For a newborn. It may set its handlers first, and a short helper may end. But bash goes on after a key unless its
+    /// child dies of that, so a key comes before any effect.
     pub fn inherit_signals(&mut self, legacy: Option<Legacy>) {
         let Some(Legacy { signals, owed, process_group }) = legacy.filter(|it| !it.signals.is_empty()) else { return };
         let (count, line) = (signals.len(), self.join_line(self.pid, owed));
+        let has_news = signals.iter().any(|info| KEYS.contains(&info.signal()));
         self.catch_up.under_way =
-            Some(Box::new(UnderWay { signals, count, has_news: true, process_group, inherited: count, ..line }));
+            Some(Box::new(UnderWay { signals, count, has_news, process_group, inherited: count, ..line }));
     }
 
     /// For a signal that would kill it, the time since its release counts too. It may have spent that waiting for a core or a link.
@@ -426,7 +439,8 @@ impl Process {
             }
             Stage::Waiting { impatient_at } => {
                 let (survived, untried) = (self.job.turns.survived.get(), !self.job.turns.tried.get());
-                let worth_waiting = (survived | untried) & !KEYS.into_iter().map(signal_bit).sum::<u64>();
+                let keys = KEYS.into_iter().map(signal_bit).sum::<u64>();
+                let worth_waiting = if it.inherited == 0 { (survived | untried) & !keys } else { 0 };
                 let is_impatient = impatient_at.take_if(|at| *at <= now).is_some();
                 if is_impatient && signals & untried != 0 {
                     *impatient_at = Some(now + PATIENCE);
@@ -483,7 +497,7 @@ impl Process {
         if registers.call() == Some(libc::SYS_rt_sigtimedwait as u64) {
             self.catch_up.taker = Some(tid);
         }
-        let result = match (it.step(&tracee, &registers)?, &mut it.stage) {
+        let result = match (it.step(&self.record, &tracee, &registers)?, &mut it.stage) {
             (Step::Loads, Stage::Running { loaded_at_ns, .. }) => {
                 *loaded_at_ns = cpu_ns(tid);
                 return Ok(());
@@ -552,13 +566,6 @@ impl Process {
 
 fn is_fatal(action: Action) -> bool {
     matches!(action, Action::Terminate | Action::DumpCore)
-}
-
-/// Only for those by which a user ends a command. Any other would kill a script's first helper, which natively has long ended.
-fn is_for_group(info: SignalInfo, process: Pid) -> bool {
-    KEYS.contains(&info.signal())
-        && (info.code() == libc::SI_KERNEL
-            || info.code() == libc::SI_USER && sendings::was_for_group(process.0, info.signal()))
 }
 
 fn process_group(tid: Pid) -> Option<i32> {
@@ -636,8 +643,23 @@ impl UnderWay {
         }
     }
 
+    /// A turn on a busy home goes on past its `until`. A shell's child that got no time would drop its signal before its exec.
+    fn cpu_time_left(&self) -> Duration {
+        match self.stage {
+            Stage::Waiting { .. } => self.owed,
+            Stage::Running { began_at_ns, .. } => {
+                self.owed.saturating_sub(Duration::from_nanos(cpu_ns(self.tid).saturating_sub(began_at_ns)))
+            }
+        }
+    }
+
     fn signals_that_are_fatal(&self, process: Pid) -> u64 {
         fatal_among(self.all_signals(), process)
+    }
+
+    fn may_be_cleaned_up(&self, record: &Record) -> bool {
+        self.signals.iter().any(|info| asks_to_end(info.signal()))
+            && record.lineage.was_forebear_asked_since(self.sent_after)
     }
 
     fn may_have_heir(&self) -> bool {
@@ -646,12 +668,15 @@ impl UnderWay {
     }
 
     #[expect(non_upper_case_globals, reason = "the calls' names are libc's")]
-    fn step(&self, thread: &Tracee, registers: &Registers) -> io::Result<Step> {
+    fn step(&self, record: &Record, thread: &Tracee, registers: &Registers) -> io::Result<Step> {
         use libc::*;
         let args = registers.args();
         Ok(match registers.orig_rax as i64 {
             _ if !thread.is_in_native_call()? => Step::Waits,
             _ if self.has_news && fresh_files::has_effect(registers) => Step::Skip(-ERESTARTNOINTR),
+            _ if self.may_be_cleaned_up(record) && fresh_files::may_make_file(thread, registers) => {
+                Step::Skip(-ERESTARTNOINTR)
+            }
             SYS_open | SYS_openat | SYS_stat | SYS_newfstatat | SYS_statx | SYS_access => Step::Loads,
             SYS_execve | SYS_rt_sigaction => Step::Loads,
             SYS_mmap if args[3] & MAP_ANONYMOUS as u64 == 0 => Step::Loads,

@@ -34,6 +34,7 @@ use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_abi::filter;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
+use roam_protocol::local::asks_to_end;
 
 use crate::process::Process;
 use crate::process::kills::{has_untaken_signal, overdue_signal};
@@ -158,6 +159,9 @@ impl Process {
 
     /// A thread has stopped for this signal.
     pub fn note_signal(&mut self, tid: Pid, signal: i32, disposition: Disposition) -> std::io::Result<()> {
+        if disposition.action == Action::Handle && asks_to_end(signal) {
+            self.record.lineage.note_asked_to_end();
+        }
         match disposition.action {
             Action::Handle => self.hurry_for_handler(signal),
             Action::Ignore => self.note_ignored(tid, signal, disposition)?,
