@@ -6,7 +6,11 @@
 
 **Cause.** Any new writer counts as a change, and a file of over 1 MB has no copy that could show otherwise.
 
-**Why the fix stays.** Without it, such a process loads another's store and ends with status 0, which is worse. inotify does not say whether a writer has stored.
-To tell would take a hash of each page, and a copy of each page before the process first stores to it. That was not tried.
+**Fix.** Before a guest first stores to a page of such a file, the keeper copies that page, up to 1 MB in all. With the stored bytes put back, the file must have the hash that it had at the rewinding.
+A wrong or missing copy can therefore only end the process. Small files are compared in the same way, and are still copied whole at the rewinding.
 
-**Open.** `tests/cases/rewound-beside-opener` shows it. It passes at 1505b09d.
+**A wrong guess.** The first design trusted the file's times again after a comparison, as for a small file. But a writer that stays can store to a dirty page without changing them, which would have turned this death into a wrong result.
+
+**Cost.** A read before the first store to each page. For as long as the newcomer has the file open for writing, each call waits for a hash of the file, of up to 256 MB. Before, the process ended there.
+
+**Test.** `tests/cases/rewound-beside-opener`. Left is [rewound-opener-at-home](rewound-opener-at-home.md).

@@ -32,6 +32,13 @@ static void *store_when_due(void *mapping) {
     return idle(NULL);
 }
 
+// Across the ends of some of the 500 pages of step `V`.
+static void *scatter_when_due(void *mapping) {
+    await("due", NULL);
+    for (int page = 64; page < 500; page += 31) memset((char *)mapping + page * 4096 - 3, '+', 8);
+    return store_when_due(mapping);
+}
+
 static void *rename_when_due(void *nothing) {
     await("due", NULL);
     return rename("due", "saved") ? nothing : idle(nothing);
@@ -107,6 +114,10 @@ int main(int count, char **words) {
         case 'a': strcpy(text, access("input", F_OK) ? "other" : "first"); break;
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
+        case 'V':
+            mapping = mmap(NULL, 500 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0);
+            pthread_create(&(pthread_t){0}, NULL, scatter_when_due, mapping);
+            break;
         case 'T': mapping[5] = '!'; break;
         case 'R': strcpy(text, open("input", O_RDONLY) < 0 ? "other" : "first"); break;
         case 't': memcpy(text, mapping, 5); break;
