@@ -6,6 +6,8 @@
 
 **Cause.** `trace/inherited_filter.rs` tries every call that the keeper might ever make in a process, and one fatal verdict pins the whole job. Most processes never need these three.
 
-**Fix.** None. The fix that brought it stays, since a job that is kept at home is better than one that dies.
+**Fix.** The keeper sets limits by `prlimit64`, as the C library does, and tries that call instead. systemd always allows it.
 
 **Test.** `tests/cases/harmless-filter-pins`.
+
+**What is left.** A filter that kills for `unshare` or `mlock2` still keeps the job at home (`tests/cases/unshare-filter-pins`, which is expected to fail). That is better than a job that dies.

@@ -106,7 +106,7 @@ impl Process {
         if (now.soft, now.hard) == (passed.soft, passed.hard) {
             let limit = |_| vec![warned_s + 1, now.hard];
             // If this fails, `is_repeat` still drops most of the kernel's warnings.
-            let _ = call_with_words(&thread, libc::SYS_setrlimit, &[libc::RLIMIT_CPU.into()], limit).await;
+            let _ = call_with_words(&thread, libc::SYS_prlimit64, &[0, libc::RLIMIT_CPU.into()], limit).await;
         }
         Ok(())
     }

@@ -102,7 +102,7 @@ impl Drop for HardLift {
 async fn set(thread: &Tracee, resource: u32, Limit { soft, hard }: Limit) -> io::Result<()> {
     let mut script = Script::default();
     let limit = script.data(&[soft, hard]);
-    script.call(libc::SYS_setrlimit, &[resource.into(), limit]);
+    script.call(libc::SYS_prlimit64, &[0, resource.into(), limit]);
     script.run(thread).await.map(drop)
 }
 

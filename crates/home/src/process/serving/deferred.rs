@@ -193,6 +193,6 @@ fn count_descriptors(task: &Task) -> io::Result<u64> {
 async fn set_descriptor_limit(thread: &Tracee, Limit { soft, hard }: Limit) -> io::Result<()> {
     let mut script = Script::default();
     let limit = script.data(&[soft, hard]);
-    script.call(libc::SYS_setrlimit, &[libc::RLIMIT_NOFILE.into(), limit]);
+    script.call(libc::SYS_prlimit64, &[0, libc::RLIMIT_NOFILE.into(), limit]);
     script.run(thread).await.map(drop)
 }

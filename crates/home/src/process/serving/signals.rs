@@ -140,7 +140,7 @@ impl Process {
     async fn end_without_core(&mut self, tid: Pid) -> anyhow::Result<()> {
         let (thread, mut script) = (self.thread(tid)?, Script::default());
         let (info, none) = (thread.tracee.signal_info()?, script.room(2));
-        script.call(libc::SYS_setrlimit, &[libc::RLIMIT_CORE.into(), none]);
+        script.call(libc::SYS_prlimit64, &[0, libc::RLIMIT_CORE.into(), none]);
         thread.park()?;
         raise(&thread.tracee, thread.group, info, script).await?;
         self.release(tid).await
