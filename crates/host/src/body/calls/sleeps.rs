@@ -35,7 +35,7 @@ impl Sleep {
     }
 }
 
-fn is_sleep(nr: u64) -> bool {
+pub(super) fn is_sleep(nr: u64) -> bool {
     matches!(nr as i64, libc::SYS_nanosleep | libc::SYS_clock_nanosleep)
 }
 
