@@ -19,7 +19,7 @@ A return does need the thread. So a guest that is sent home only to be off its h
 If that fails, the next try is a plain return.
 
 ## Costs
-By reading: under home's runner each call still goes through the keeper, for as long as the wait lasts. A process whose threads race [cannot be rewound](bugs/standing-call-unrewound.md) to an image with a standing call. Under home's runner it has [only a guest's memory](bugs/waiter-killed-at-home.md).
+By reading: under home's runner each call still goes through the keeper, for as long as the wait lasts. A process whose threads race [cannot be rewound](bugs/standing-call-unrewound.md) to an image with a standing call. One that does not fit home twice [stays under its runner](bugs/waiter-killed-at-home.md).
 
 ## What is left
 - A return that is needed, as for another thread's call, and a reader's departure for lack of memory: `tests/cases/recalled-at-queue`.

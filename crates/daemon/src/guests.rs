@@ -45,6 +45,8 @@ pub struct Guests {
     /// So many of the first of them are left to the owner for now, unless that is all.
     pub shunned_cpus: usize,
     limit_bytes: u64,
+    /// All of the node's memory, which is the only hard limit for its own jobs.
+    node_bytes: u64,
     /// What each job's and user's cgroup was last set to.
     applied: HashMap<JobCgroup, Setting>,
     uses: HashMap<JobCgroup, CpuUse>,
@@ -90,6 +92,7 @@ impl Guests {
             cpus,
             shunned_cpus: 0,
             limit_bytes: limits.guest_bytes(),
+            node_bytes: limits.total_bytes,
             applied: HashMap::new(),
             uses: HashMap::new(),
         };
@@ -264,15 +267,21 @@ impl Guests {
         let memories_of =
             |jobs: &[(&GuestJob, Setting)]| jobs.iter().map(|(job, _)| Memory::of(job)).collect::<Vec<_>>();
         let most = users.values().map(|jobs| weight_of(jobs)).fold(1.0, f32::max);
+        // The node's own jobs are granted memory by home's rules, and so more than there is for guests.
+        let own = self.replays_path();
+        let guests = || users.iter().filter(|(user, _)| !user.starts_with(&own));
         let memories: Vec<_> =
-            users.values().map(|jobs| memories_of(jobs).into_iter().fold(Memory::default(), Memory::plus)).collect();
-        let total_bytes = self.total_bytes(&jobs, available_bytes);
+            guests().map(|(_, jobs)| memories_of(jobs).into_iter().fold(Memory::default(), Memory::plus)).collect();
+        let guest_jobs: Vec<_> = guests().flat_map(|(_, jobs)| jobs).map(|(job, _)| *job).collect();
+        let total_bytes = self.total_bytes(&guest_jobs, available_bytes);
         let (all, mut settings) = (self.path.clone(), Vec::new());
         if !jobs.is_empty() {
             settings.push((all.as_path(), Setting { limit_bytes: self.limit_bytes, ..Setting::default() }));
         }
-        let limits = self.users_limits(&users.keys().copied().collect::<Vec<_>>(), &memories, total_bytes);
-        for ((user, jobs), limit_bytes) in users.into_iter().zip(limits) {
+        let names: Vec<_> = guests().map(|(user, _)| *user).collect();
+        let limits: HashMap<_, _> = names.iter().zip(self.users_limits(&names, &memories, total_bytes)).collect();
+        for (user, jobs) in users {
+            let limit_bytes = limits.get(&user).copied().unwrap_or(self.node_bytes);
             let weight = (weight_of(&jobs) / most * MOST_WEIGHT as f32) as u32;
             settings.push((user, Setting { weight, cpus: Vec::new(), limit_bytes }));
             let limits = memory_limits(&memories_of(&jobs), limit_bytes, AMPLE_ROOM_BYTES);
@@ -307,7 +316,7 @@ impl Guests {
 
     /// What these jobs can have together. On a full node the kernel would choose among all of them too, so that is less
     /// if the owner uses much. But he does not take back what has been granted, or the room in which to pause a guest.
-    fn total_bytes(&self, jobs: &[GuestJob], available_bytes: u64) -> u64 {
+    fn total_bytes(&self, jobs: &[&GuestJob], available_bytes: u64) -> u64 {
         let possible_bytes = jobs.iter().map(|job| job.part.used_bytes).fold(available_bytes, u64::saturating_add);
         let due_bytes = jobs.iter().map(|job| job.granted_bytes).fold(self.limit_bytes / 10, u64::saturating_add);
         if jobs.len() > 1 { self.limit_bytes.min(possible_bytes.max(due_bytes)) } else { self.limit_bytes }

@@ -45,6 +45,8 @@ const LOST_CHILD_BYTES: u64 = 32 << 20;
 const OVERDRAFT_BYTES: u64 = 32 << 20;
 /// A call's data lies twice in the runner, in its message and as that is sent or received. A third part is left for others.
 const ROOM_PER_CALL_BYTE: u64 = 3;
+/// The least that a waiter leaves of its home, in which it can still be paused.
+const LAST_HOME_BYTES: u64 = 32 << 20;
 /// A move waits this long for the daemon to grant more.
 const GRANT_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -140,6 +142,9 @@ impl Guard<'_> {
     /// Returns how soon to look again.
     fn look(&mut self, terms: Terms) -> Duration {
         let slots: Vec<Rc<Slot>> = self.session.slots.borrow().values().cloned().collect();
+        // One that is leaving may need the disk, to make room for its own return.
+        let has_waiter = slots.iter().any(|slot| slot.is_waiter_at_home.get() && !slot.is_leaving.get());
+        let terms = if has_waiter { as_at_home(terms) } else { terms };
         let count_paused = || slots.iter().filter(|slot| slot.pause_length().is_some()).count();
         let paused = count_paused();
         let limit_bytes = slots.iter().map(|slot| slot.bytes_to_come()).fold(terms.limit_bytes, u64::saturating_sub);
@@ -262,6 +267,12 @@ impl Guard<'_> {
             self.asked = Some(Instant::now());
         }
     }
+}
+
+/// A process may use nearly all of its own home, the reserve too, and never goes to the disk for the owner.
+fn as_at_home(terms: Terms) -> Terms {
+    let limit_bytes = terms.node_bytes.saturating_sub(LAST_HOME_BYTES.max(terms.node_bytes / 32));
+    Terms { limit_bytes, harmless_bytes: 0, must_page_out: false, is_urgent: false, ..terms }
 }
 
 fn is_settled(slot: &Slot) -> bool {

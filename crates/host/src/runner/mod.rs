@@ -69,7 +69,7 @@ impl Runner {
         })
     }
 
-    /// Then its bodies are replays, and no guests.
+    /// Then its bodies are replays or waiters, and no guests.
     pub fn is_at_home(&self) -> bool {
         self.spec.home == self.spec.node.node
     }

@@ -35,6 +35,8 @@ pub struct Slot {
     pub is_stopped: Cell<bool>,
     /// Each of its threads waits for the runner, whose task for it has nothing to do. So it cannot grow.
     pub is_dormant: Cell<bool>,
+    /// It is under its home's own runner so that a call can stand, and would otherwise be a process there.
+    pub is_waiter_at_home: Cell<bool>,
     pub on_disk: Cell<Option<OnDisk>>,
     pause: Cell<Option<Pause>>,
     paging_ended: Cell<Option<Instant>>,
@@ -237,7 +239,7 @@ pub struct BodyHandle {
 impl BodyHandle {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
         let (wakeup, meter, arrival, is_leaving, is_stopped, on_disk, pause, paging_ended, orders) = Default::default();
-        let (waking, is_awake, awaiting_home, is_dormant) = Default::default();
+        let (waking, is_awake, awaiting_home, is_dormant, is_waiter_at_home) = Default::default();
         let slot = Rc::new(Slot {
             epoch,
             wakeup,
@@ -246,6 +248,7 @@ impl BodyHandle {
             is_leaving,
             is_stopped,
             is_dormant,
+            is_waiter_at_home,
             on_disk,
             pause,
             paging_ended,

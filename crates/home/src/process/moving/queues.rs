@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roam_abi::queues;
+use roam_os::cgroup::Cgroup;
 use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::sequence::STANDING;
@@ -81,10 +82,16 @@ impl Process {
     pub fn recall_if_waits_are_over(&mut self) {
         let stands = |slot: &mut Slot| slot.posted.as_ref().is_some_and(|call| call.sequence == STANDING);
         let is_there = self.transit.is_none() && self.waits_under_homes_runner();
-        if is_there && !self.threads.slots().any(stands) && self.visible_waiters().is_empty() {
+        if is_there && !self.threads.slots().any(stands) && self.visible_waiters().is_empty() && self.fits_twice() {
             let reason = "it had to leave its host, and its wait is over".to_owned();
             self.recall.get_or_insert(Recall { reason, native_call: None });
         }
+    }
+
+    /// A body keeps its memory until its return is over. Placement counts it as home already, and so would not look for room.
+    fn fits_twice(&self) -> bool {
+        let Ok(node) = Cgroup::own().map(|own| own.root()) else { return true };
+        self.record.resident_bytes() < node.memory_available(node.memory_limit().ok().flatten()) / 16 * 15
     }
 
     /// Returns when a halt would interrupt no such wait. Those of a deputy are brief, and one at home makes this fail.

@@ -369,6 +369,7 @@ impl Body {
         let call = Packet::plain(captured.registers.rax, captured.registers.args());
         self.await_reply(captured.tid, &Request::Packet(call), Then::Unpack(receipt))?;
         self.thread(captured.tid)?.leave_call_standing()?.is_wait = true;
+        self.handle.is_waiter_at_home.set(self.session.runner.is_at_home());
         Ok(())
     }
 
