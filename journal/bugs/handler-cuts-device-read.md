@@ -14,4 +14,8 @@ The case passes with `SA_RESTART`.
 
 **Cause.** An overtaken read is made as if the signal were pending. These devices never wait, but look for a signal after each page.
 
-**Open.** `tests/programs/regressions/handler-cuts-device-read.c` shows it. It passes at 1505b09d.
+**Fix.** A read that needs no writer, as of these devices or of a file, is made afresh after the handler, as it was at 1505b09d.
+
+**Test.** `tests/programs/regressions/handler-cuts-device-read.c`.
+
+**What is left.** An overtaken `connect` still ends with EINTR where it would wait, as it natively does for a peer that is a trip away.

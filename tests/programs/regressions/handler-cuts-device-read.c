@@ -1,5 +1,4 @@
-// Expected to fail.
-// Known issue (answer, rare): A handler without `SA_RESTART` cuts a guest's reads of over a page from `/dev/zero` or `/dev/urandom` short far more often than natively.
+// A handler without `SA_RESTART` rarely cuts a read of `/dev/zero` short.
 // Linux looks for a signal after each page, but natively one is pending there only by a rare chance. With an argument, the handler
 // has SA_RESTART, which is the control.
 // $ roam run --on n1

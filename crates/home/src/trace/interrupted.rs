@@ -334,9 +334,11 @@ impl Interrupted {
     }
 
     /// Changes the call that the thread is entering into what is left of it, which no hidden signal will wake.
-    pub fn enter(self, thread: &Tracee, file: Option<Arc<KeptFile>>) -> io::Result<Resumed> {
+    pub fn enter(mut self, thread: &Tracee, file: Option<Arc<KeptFile>>) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
+        // A read that needs no writer cannot sleep through the handler's news, and a device would cut it short for a pending signal.
+        self.is_overtaken = self.is_overtaken && Transfer::new(thread, nr, args).bytes_at_hand() == 0;
         let (done, expiry_ns, (borrowed, provisional)) = (self.done, self.expiry_ns, Default::default());
         let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
         let (length, wider_mask) = (None, None);
