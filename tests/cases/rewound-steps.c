@@ -32,7 +32,7 @@ static void *store_when_due(void *mapping) {
     return idle(NULL);
 }
 
-// Across the ends of some of the 500 pages of step `V`.
+// Across the ends of some of the 500 pages of step `+`.
 static void *scatter_when_due(void *mapping) {
     await("due", NULL);
     for (int page = 64; page < 500; page += 31) memset((char *)mapping + page * 4096 - 3, '+', 8);
@@ -114,7 +114,7 @@ int main(int count, char **words) {
         case 'a': strcpy(text, access("input", F_OK) ? "other" : "first"); break;
         case 'M': mapping = mmap(NULL, 5, PROT_READ, MAP_SHARED, input, 0); break;
         case 'W': mapping = mmap(NULL, 6, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0); break;
-        case 'V':
+        case '+':
             mapping = mmap(NULL, 500 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, input, 0);
             pthread_create(&(pthread_t){0}, NULL, scatter_when_due, mapping);
             break;
