@@ -7,4 +7,8 @@ The `stat` gave the new length, and the process ended with status 0. The same ha
 
 **Cause.** `OwedInputs::waive` waives the file's whole status for all but `Part::Rights`, and so does `waive_name`. None of these calls can change the length.
 
-**Open.** `tests/cases/rewound-own-utime` shows it. It fails at 1505b09d too.
+**Fix.** After its own change of times or extended attributes, the length is still owed.
+
+**Cost.** Another's append now ends such a process, as it does any other.
+
+**Test.** `tests/cases/rewound-own-utime`. Left is [rewound-own-open](rewound-own-open.md).

@@ -7,4 +7,8 @@ It lives if it does not look for `stop`.
 
 **Cause.** `Findings::passed` keeps one input for each thread. The second open replaces the first, so `come_round` takes back only the miss of `stop`, and that of `go` stays owed.
 
-**Open.** `tests/cases/rewound-wait-two-flags` shows it. It passes at 1505b09d.
+**Fix.** It keeps the last 32 such inputs of each thread. An open takes back the misses that had come before the first open of the same input.
+
+**Cost.** A round with more opens that each follow a miss still ends the process. [rewound-round-unowed](rewound-round-unowed.md) now holds for rounds of several files too, as at 1505b09d.
+
+**Test.** `tests/cases/rewound-wait-two-flags`.

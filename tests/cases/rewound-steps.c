@@ -54,6 +54,11 @@ static void *set_access_time_when_due(void *nothing) {
     return utimensat(AT_FDCWD, "input", (struct timespec[]){{0, UTIME_NOW}, {0, UTIME_OMIT}}, 0) ? nothing : rename_when_due(nothing);
 }
 
+static void *open_when_due(void *nothing) {
+    await("due", NULL);
+    return close(open("input", O_RDWR)) ? nothing : rename_when_due(nothing);
+}
+
 static void *scratch_when_due(void *nothing) {
     await("due", NULL);
     return close(open(".", O_TMPFILE | O_RDWR, 0600)) ? nothing : rename_when_due(nothing);
@@ -157,6 +162,7 @@ int main(int count, char **words) {
         case 'K': pthread_create(&(pthread_t){0}, NULL, scratch_when_due, NULL); break;
         case 'Y': pthread_create(&(pthread_t){0}, NULL, chmod_when_due, NULL); break;
         case '3': pthread_create(&(pthread_t){0}, NULL, set_access_time_when_due, NULL); break;
+        case '=': pthread_create(&(pthread_t){0}, NULL, open_when_due, NULL); break;
         case 'C': bad = chmod("input", 0600); break;
         case 'U': bad = unlink("input"); break;
         case 'Q': await("end", NULL); break;

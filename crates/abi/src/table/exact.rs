@@ -226,6 +226,12 @@ impl Status {
         Some(Self { device, inode, mode, owners: at(offset!(st_uid, stx_uid))?, contents })
     }
 
+    /// Whether it is of the same file, and has another length.
+    pub fn is_resized_from(self, before: Self) -> bool {
+        let len = |status: Self| status.contents.map(|it| it.len);
+        (self.device, self.inode) == (before.device, before.inode) && len(self) != len(before)
+    }
+
     /// What no `chmod` or `chown` changes.
     pub fn without_rights(self) -> Self {
         let contents = self.contents.map(|it| Contents { times: [it.times[0], (0, 0)], ..it });

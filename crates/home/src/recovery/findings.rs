@@ -6,7 +6,6 @@
 //! A thread that misses a file may be waiting for it. So a miss is owed only once that thread has *gone on*, by opening a
 //! new input or starting a thread. If it then misses the file and opens that input again, the open was part of its wait.
 
-use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::OsString;
 use std::hash::{Hash, Hasher};
@@ -17,11 +16,13 @@ use roam_abi::table::{self, Arg};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 
-use super::inputs::{MOST_PATHS, start_of, text_at};
+use super::inputs::{MOST_PATHS, Part, start_of, text_at};
 use crate::files::mapped::Identity;
 
 /// One more is an effect. So many take some 40 MB.
 const MOST_FINDINGS: usize = 1 << 16;
+/// In one round of a wait, of the opens that follow a miss.
+const MOST_OPENS: usize = 32;
 
 /// Two are the same even if the file or the folder that they start from has been renamed in between.
 #[derive(Clone, Eq)]
@@ -51,8 +52,8 @@ pub struct Findings {
     answers: HashMap<Question, Runs>,
     /// What each thread has missed since it last went on, and how often.
     misses: HashMap<Pid, Misses>,
-    /// Those from which each has last gone on to an input, and that input.
-    passed: HashMap<Pid, (Identity, Misses)>,
+    /// Those from which each has lately gone on to an input, with that input.
+    passed: HashMap<Pid, VecDeque<(Identity, Misses)>>,
     count: usize,
 }
 
@@ -66,10 +67,8 @@ pub struct OwedFindings {
     answers: HashMap<Question, Runs>,
     /// Those for which the second run has found nothing, and has yet to get all answers.
     missed: HashSet<Question>,
-    /// The files that the process has changed or renamed itself.
-    waived: HashSet<Identity>,
-    /// Those of which it has set the mode or the owners.
-    waived_rights: HashSet<Identity>,
+    /// The files that the process has changed or renamed itself, each with the most that it has changed.
+    waived: HashMap<Identity, Part>,
 }
 
 impl Question {
@@ -135,18 +134,18 @@ impl Findings {
         let Some(misses) = self.misses.remove(&tid) else { return };
         self.count -= misses.len();
         misses.iter().for_each(|(question, times)| self.add(question, Finding::Nothing, *times));
-        self.passed.extend(input.map(|input| (tid, (input, misses))));
+        if let Some(input) = input {
+            let passed = self.passed.entry(tid).or_default();
+            passed.push_front((input, misses));
+            passed.truncate(MOST_OPENS);
+        }
     }
 
     /// The thread has opened an input that is not new.
     pub fn come_round(&mut self, tid: Pid, input: Identity) {
-        let (Some(again), Entry::Occupied(passed)) = (self.misses.get_mut(&tid), self.passed.entry(tid)) else {
-            return;
-        };
-        if passed.get().0 != input {
-            return;
-        }
-        for (question, times) in passed.remove().1 {
+        let (Some(again), Some(passed)) = (self.misses.get_mut(&tid), self.passed.get_mut(&tid)) else { return };
+        let at = passed.iter().position(|(opened, _)| *opened == input);
+        for (question, times) in at.and_then(|at| passed.remove(at)).into_iter().flat_map(|(_, misses)| misses) {
             let (Some(unowed), Some(runs)) = (again.get_mut(&question), self.answers.get_mut(&question)) else {
                 continue;
             };
@@ -164,7 +163,6 @@ impl Findings {
     pub fn owe(self, mut earlier: OwedFindings) -> OwedFindings {
         if earlier.is_empty() {
             earlier.waived.clear();
-            earlier.waived_rights.clear();
         }
         for (question, mut runs) in self.answers {
             runs.extend(earlier.answers.remove(&question).unwrap_or_default());
@@ -201,11 +199,11 @@ impl OwedFindings {
     /// The second run has found a file. Returns false if the first had found something else.
     pub fn settle(&mut self, question: &Question, status: Option<Status>) -> bool {
         let Some(before) = self.take(question) else { return true };
-        match (before, status.map(|now| (now, Identity { device: now.device, inode: now.inode }))) {
-            (_, Some((_, file))) if self.waived.contains(&file) => true,
-            (Finding::File(Some(before)), Some((now, file))) if self.waived_rights.contains(&file) => {
-                before.without_rights() == now.without_rights()
-            }
+        let waived = |now: Status| Some((now, *self.waived.get(&Identity { device: now.device, inode: now.inode })?));
+        match (before, status.and_then(waived)) {
+            (Finding::File(Some(before)), Some((now, Part::Rights))) => before.without_rights() == now.without_rights(),
+            (Finding::File(Some(before)), Some((now, Part::Times))) => !now.is_resized_from(before),
+            (_, Some((_, Part::Times | Part::Bytes))) => true,
             _ => before == Finding::File(status),
         }
     }
@@ -222,15 +220,11 @@ impl OwedFindings {
         Some(before)
     }
 
-    pub fn waive(&mut self, file: Identity) {
-        if !self.is_empty() && self.waived.len() < MOST_PATHS {
-            self.waived.insert(file);
-        }
-    }
-
-    pub fn waive_rights(&mut self, file: Identity) {
-        if !self.is_empty() && self.waived_rights.len() < MOST_PATHS {
-            self.waived_rights.insert(file);
+    pub fn waive(&mut self, file: Identity, part: Part) {
+        if let Some(most) = self.waived.get_mut(&file) {
+            *most = part.max(*most);
+        } else if !self.is_empty() && self.waived.len() < 2 * MOST_PATHS {
+            self.waived.insert(file, part);
         }
     }
 

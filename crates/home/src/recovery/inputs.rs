@@ -56,8 +56,8 @@ pub struct OwedRead {
     pub until: Option<u64>,
 }
 
-/// What a process changes of a file.
-#[derive(Clone, Copy)]
+/// What a process changes of a file. Each can change all of its status that those before it can.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     Rights,
     Times,
@@ -97,12 +97,12 @@ impl OwedInputs {
 
     /// The process is changing this file itself, which is no loss to it.
     pub fn waive(&mut self, file: Identity, part: Part) {
+        self.findings.waive(file, part);
         match part {
-            Part::Rights => return self.findings.waive_rights(file),
+            Part::Rights => return,
             Part::Times => self.mapped.waive_times(file),
             Part::Bytes => self.mapped.waive(file),
         }
-        self.findings.waive(file);
         self.reads.retain(|read| read.version.identity != file);
         self.paths.0.retain(|_, input| input.version.identity != file);
     }

@@ -63,7 +63,7 @@ pub async fn waive_name(owed: &mut OwedInputs, process: &Task, changed: PathBuf)
     };
     let (folder, file, aliases) = in_root(process, look).await??;
     aliases.iter().for_each(|alias| owed.waive_name(alias));
-    file.inspect(|file| owed.findings.waive(*file));
+    file.inspect(|file| owed.findings.waive(*file, Part::Bytes));
     owed.waive(folder, Part::Bytes);
     Some(())
 }
