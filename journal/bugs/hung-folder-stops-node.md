@@ -9,7 +9,8 @@ The settings have `read_only = ["/nfs/software"]`, as in their own example, and 
 `Settings::check_trust` resolves each folder of `read_only` and `confine`, to refuse a file or `/`. Every reader of the settings does that, with no limit on the time.
 
 ## Fix
-None yet.
+The folders are resolved on other threads, all at once. One that has not answered in 2 s passes, like one that is yet to be mounted. The doctor names such a folder of `confine`.
+While a server hangs, each reading of the settings costs those 2 s and leaves a thread waiting. Confined jobs still wait for the server.
 
 ## Test
-`tests/cases/hung-folder-stops-node`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/hung-folder-stops-node`, which fails without the fix.

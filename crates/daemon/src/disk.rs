@@ -1,7 +1,8 @@
 //! Work on a disk that may hang, which must not stop the daemon's thread.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -25,4 +26,16 @@ impl Disk {
         };
         timeout(PATIENCE, in_turn).await.ok()?
     }
+}
+
+/// Looks at all these paths at once, and leaves out those whose disk is too slow. This blocks, for a limited time.
+pub fn look_at<T: Send + 'static>(paths: &[PathBuf], look: fn(&Path) -> T) -> Vec<(&PathBuf, T)> {
+    let begin = |path: PathBuf| {
+        let (sender, answer) = mpsc::channel();
+        let _ = std::thread::Builder::new().spawn(move || _ = sender.send(look(&path)));
+        answer
+    };
+    let (answers, start) = (Vec::from_iter(paths.iter().cloned().map(begin)), Instant::now());
+    let await_answer = |answer: mpsc::Receiver<T>| answer.recv_timeout(PATIENCE.saturating_sub(start.elapsed())).ok();
+    paths.iter().zip(answers).filter_map(|(path, answer)| Some((path, await_answer(answer)?))).collect()
 }

@@ -13,10 +13,10 @@ use roam_protocol::cpu::Cpu;
 use serde::Deserialize;
 
 use crate::cores::Cores;
-use crate::machine;
 use crate::owner::{Period, YieldTo};
 use crate::trouble::BadSetting;
 use crate::written::{CpuFeatures, Listening, Size};
+use crate::{disk, machine};
 
 const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
 pub const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
@@ -212,14 +212,16 @@ impl Settings {
         Ok(())
     }
 
-    /// Whether jobs can be held to `confine`, `hosts` and `groups`. A folder or a node may be yet to come.
+    /// Whether jobs can be held to `confine`, `hosts` and `groups`. A folder or a node may be yet to come, or not answer.
     fn check_trust(&self) -> Result<()> {
-        let confine = self.confine.iter().map(|folder| ("confine", folder));
-        for (key, folder) in confine.chain(self.read_only.iter().map(|folder| ("read_only", folder))) {
-            let found = folder.canonicalize().ok().filter(|_| folder.is_absolute());
+        let is_sound = |folder: &Path| {
+            let found = folder.is_absolute().then(|| folder.canonicalize().ok()).flatten();
             let is_folder = found.is_none_or(|path| path.is_dir() && path.parent().is_some());
-            let is_named = folder.to_str().is_some_and(|name| !name.is_empty());
-            ensure!(is_named && is_folder, "`{key}` needs folders other than /, not {folder:?}");
+            is_folder && folder.to_str().is_some_and(|name| !name.is_empty())
+        };
+        for (folder, is_sound) in disk::look_at(&[&self.confine[..], &self.read_only].concat(), is_sound) {
+            let key = if self.confine.contains(folder) { "confine" } else { "read_only" };
+            ensure!(is_sound, "`{key}` needs folders other than /, not {folder:?}");
         }
         let is_name = |name: &str| !name.is_empty() && !name.contains([',', ' ']);
         let is_node = |name: &str| name == "home" || roam_net::enrolment::check_name(&NodeId(name.into())).is_ok();

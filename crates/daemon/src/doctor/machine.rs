@@ -104,8 +104,17 @@ pub fn swap(found: &mut Findings) {
 
 /// It is tried as an ordinary user, to whom kernels allow less than to root.
 pub fn confinement(found: &mut Findings, settings: &Settings) {
-    for folder in settings.confine.iter().filter(|folder| folder.is_absolute() && !folder.exists()) {
-        found.fail(format!("{} does not exist, so jobs do not start; make it, or change `confine`", folder.display()));
+    let answers = crate::disk::look_at(&settings.confine, |folder| folder.is_absolute() && !folder.exists());
+    for folder in &settings.confine {
+        let name = folder.display();
+        match answers.iter().find(|(it, _)| *it == folder) {
+            Some((_, false)) => {}
+            Some((_, true)) => {
+                found.fail(format!("{name} does not exist, so jobs do not start; make it, or change `confine`"))
+            }
+            None => found
+                .fail(format!("{name} does not answer, so jobs do not start; see to its server, or change `confine`")),
+        }
     }
     let mut trial = Command::new("/proc/self/exe");
     if rustix::process::geteuid().is_root() {
