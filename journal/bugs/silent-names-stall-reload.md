@@ -9,7 +9,7 @@ With two names in `peers` and a name server that does not answer, `roam run` wai
 `Gossip::new` looks the names up one after another, on the daemon's thread, to find its own address. Nothing is served until that ends. Later lookups are made on other threads.
 
 ## Fix
-None yet.
+The names get 2 s in all, on another thread. After that the first peer that is given by its address decides. With none, the node starts like one that has met nobody, and learns its address from a peer's answer or a later lookup.
 
 ## Test
-`tests/cases/silent-names-stall-reload`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/silent-names-stall-reload`, which fails without the fix.

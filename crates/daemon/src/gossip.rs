@@ -94,8 +94,10 @@ pub struct Gossip {
 impl Gossip {
     pub async fn new(settings: &Settings, socket: UdpSocket, identity: &Identity, generation: u64) -> Result<Gossip> {
         socket.writable().await?;
-        let routed = || settings.peers.iter().filter_map(|seed| seeds::resolve(seed)).find_map(seeds::source_towards);
-        let ip = settings.address().or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let ip = match settings.address() {
+            Some(ip) => ip,
+            None => seeds::source_towards_any(&settings.peers).await.unwrap_or(Ipv4Addr::LOCALHOST.into()),
+        };
         let own = Member { node: identity.node().clone(), address: SocketAddr::new(ip, settings.port()), generation };
         Ok(Gossip {
             members: RefCell::new(Members::new(own, u64::from_le_bytes(roam_net::random_bytes()))),
