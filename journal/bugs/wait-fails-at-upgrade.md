@@ -9,7 +9,8 @@ The daemon is restarted into another protocol under a job that later exits with 
 Both ask the next daemon again, which lends them its program. A command that has had a reply may not start over (`MAY_START_OVER` in `cli/src/client.rs`), so it reads the loan as a malformed reply.
 
 ## Fix
-None yet. `roam wait` has printed nothing by then, and could start over.
+Both become the lent program, and tell it in `ROAM_PROGRESS` that they have begun. The follower adds the losses that it has printed, so that none is printed twice.
+A follower that has printed more than about 8,000 losses still ends there with an error, since a variable holds 128 KiB. So do commands of earlier versions.
 
 ## Test
-`tests/cases/wait-fails-at-upgrade`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/wait-fails-at-upgrade`, which fails without the fix.

@@ -22,7 +22,10 @@ const RESTART_PATIENCE: Duration = Duration::from_secs(2);
 const TRIES: u32 = 3;
 const HUNG_UP: &str = "the daemon stopped before it had answered; try again when it is back";
 
-/// Once a command has had a reply, it is too late to start it over.
+/// What a command that has started over in the middle had done by then. Every version must read it alike.
+const PROGRESS_VARIABLE: &str = "ROAM_PROGRESS";
+
+/// Once a command has had a reply, it is too late to start it over, unless it can say how far it has come.
 static MAY_START_OVER: AtomicBool = AtomicBool::new(true);
 
 /// An error that a restart of the daemon would explain.
@@ -30,7 +33,10 @@ static MAY_START_OVER: AtomicBool = AtomicBool::new(true);
 #[error("{0}")]
 pub struct DaemonAway(String);
 
-pub struct Client(UnixStream);
+pub struct Client {
+    socket: UnixStream,
+    progress: Option<String>,
+}
 
 impl Client {
     pub fn ask(request: Request) -> Result<Client> {
@@ -41,21 +47,27 @@ impl Client {
             // Only a socket that was closed with the request unread is reset. Then it is safe to ask the next daemon.
             let is_reset = |socket| retry_on_intr(|| recv(socket, &mut [0], RecvFlags::PEEK)) == Err(Errno::CONNRESET);
             if socket.write_all(&opening).is_ok() && !is_reset(&socket) {
-                return Ok(Client(socket));
+                return Ok(Client { socket, progress: None });
             }
         }
         Err(DaemonAway(HUNG_UP.into()).into())
+    }
+
+    /// For a command that outlives daemons, and so may have to become the version of a later one.
+    pub fn with_progress(self, progress: Option<String>) -> Client {
+        Client { progress, ..self }
     }
 
     /// The next reply. The daemon's refusal is an error.
     pub fn reply(&mut self) -> Result<Reply> {
         let mut program = None;
         let body = self.read_frame(&mut program).map_err(|_| DaemonAway(HUNG_UP.into()))?;
-        if MAY_START_OVER.swap(false, Ordering::Relaxed)
+        if (MAY_START_OVER.swap(false, Ordering::Relaxed) || self.progress.is_some())
             && let Some(program) = program
-            && rustix::net::sockopt::socket_peercred(&self.0)?.uid.is_root()
+            && rustix::net::sockopt::socket_peercred(&self.socket)?.uid.is_root()
         {
-            return Err(start_over_as(&program)).context("becoming the daemon's version of roam");
+            return Err(start_over_as(&program, self.progress.as_deref()))
+                .context("becoming the daemon's version of roam");
         }
         let reply = frame::decode::<Result<Reply, String>>(&body);
         let reply = reply.context("the daemon is of another version now; run the command again")?;
@@ -65,11 +77,16 @@ impl Client {
 
     fn read_frame(&mut self, descriptor: &mut Option<OwnedFd>) -> io::Result<Vec<u8>> {
         let mut header = [0; frame::HEADER_BYTES];
-        let begun = local::receive(self.0.as_fd(), &mut header, descriptor)?;
-        self.0.read_exact(&mut header[begun..])?;
+        let begun = local::receive(self.socket.as_fd(), &mut header, descriptor)?;
+        self.socket.read_exact(&mut header[begun..])?;
         let mut body = vec![0; frame::length(header, MESSAGE_LIMIT_BYTES)?];
-        self.0.read_exact(&mut body).map(|()| body)
+        self.socket.read_exact(&mut body).map(|()| body)
     }
+}
+
+/// That of the program which this process was before.
+pub fn earlier_progress() -> Option<String> {
+    std::env::var(PROGRESS_VARIABLE).ok()
 }
 
 pub fn nodes() -> Result<Vec<NodeRow>> {
@@ -122,12 +139,14 @@ fn connect() -> Result<UnixStream> {
 }
 
 /// An upgrade replaces the file before the daemon, which meanwhile lends its own program to commands.
-fn start_over_as(program: &OwnedFd) -> io::Error {
+fn start_over_as(program: &OwnedFd, progress: Option<&str>) -> io::Error {
     let (path, mut words) = (format!("/proc/self/fd/{}", program.as_raw_fd()), std::env::args_os());
     let (name, mut words) = (words.next().unwrap_or_default(), words.collect::<Vec<_>>());
     // The installed package says this after each suspend, and not every version knows it. These do the same in all.
     if words == ["undrain", "--resume"] {
         words = vec![if roam_daemon::is_drained_for_good() { "drain" } else { "undrain" }.into()];
     }
-    roam_os::inherit::exec(crate::run::restore_preload(&mut Command::new(path)).arg0(name).args(words))
+    let mut command = Command::new(path);
+    command.envs(progress.map(|progress| (PROGRESS_VARIABLE, progress)));
+    roam_os::inherit::exec(crate::run::restore_preload(&mut command).arg0(name).args(words))
 }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::{Reply, Request};
 
-use crate::client::{Client, DaemonAway};
+use crate::client::{self, Client, DaemonAway};
 use crate::run::ROAM_FAILED;
 
 /// In the order of their numbers, from 1.
@@ -36,7 +36,7 @@ pub fn parse_max_cores(text: &str) -> Result<MaxCores, String> {
 
 /// A job outlives the daemon, and so does the wait for it.
 pub fn wait(job: u64) -> ExitCode {
-    let mut has_begun = false;
+    let mut has_begun = client::earlier_progress().is_some();
     loop {
         match ask_for_end(job, &mut has_begun) {
             Ok(status) => return ExitCode::from(status),
@@ -50,7 +50,7 @@ pub fn wait(job: u64) -> ExitCode {
 }
 
 fn ask_for_end(job: u64, has_begun: &mut bool) -> Result<u8> {
-    let mut client = Client::ask(Request::Wait(job))?;
+    let mut client = Client::ask(Request::Wait(job))?.with_progress(has_begun.then(String::new));
     client.reply()?;
     *has_begun = true;
     match client.reply()? {

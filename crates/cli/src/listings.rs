@@ -14,7 +14,7 @@ use roam_protocol::listing::{
 use roam_protocol::local::{Reply, Request};
 use serde::Serialize;
 
-use crate::client::{Client, DaemonAway};
+use crate::client::{self, Client, DaemonAway};
 use crate::control::RETRY_PAUSE;
 use crate::table::{self, bytes, word};
 
@@ -50,7 +50,8 @@ pub fn print(request: Request, json: bool) -> Result<()> {
 
 /// It outlives the daemon. The next one begins with the losses on record, of which this has told.
 pub fn follow_events(json: bool) -> Result<()> {
-    let (out, mut told) = (&mut BufWriter::new(io::stdout().lock()), None);
+    let out = &mut BufWriter::new(io::stdout().lock());
+    let mut told = client::earlier_progress().and_then(|told| serde_json::from_str(&told).ok());
     loop {
         let Err(error) = follow_one_daemon(out, json, &mut told);
         if told.is_none() || !error.is::<DaemonAway>() {
@@ -62,7 +63,9 @@ pub fn follow_events(json: bool) -> Result<()> {
 
 /// `told` has the job and PID of each loss so far, once a daemon has answered.
 fn follow_one_daemon(out: &mut impl Write, json: bool, told: &mut Option<HashSet<(u64, Pid)>>) -> Result<Infallible> {
-    let (mut client, earlier) = (Client::ask(Request::Events { follow: true })?, told.clone().unwrap_or_default());
+    let progress = told.as_ref().map(serde_json::to_string).transpose()?;
+    let mut client = Client::ask(Request::Events { follow: true })?.with_progress(progress);
+    let earlier = told.clone().unwrap_or_default();
     loop {
         let Reply::Events(mut events) = client.reply()? else { bail!("the daemon answered out of turn") };
         let loss = |event: &Event| (event.kind == EventKind::Lost).then_some((event.job, event.pid));
