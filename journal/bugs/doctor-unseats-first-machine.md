@@ -10,7 +10,7 @@ The first machine can do neither, and without that file `roam invite` and `roam 
 `certificate` (`daemon/src/doctor/cluster.rs`) has one remedy for all nodes.
 
 ## Fix
-None yet.
+On the first machine the remedy for an expired certificate is to start the daemon.
 
 ## Test
-`tests/cases/doctor-unseats-first-machine`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/doctor-unseats-first-machine`, which fails without the fix.

@@ -43,7 +43,8 @@ pub fn certificate(found: &mut Findings, settings: &Settings) -> Option<Identity
     let days = |term: &Term| term.left().as_secs() / (24 * 3600);
     match (identity.check(), identity.term()) {
         (_, Some(term)) if term.left().is_zero() => {
-            found.fail(format!("it has expired; correct this machine's clock if that is ahead, or {anew}"));
+            let remedy = if term.first_node == *identity.node() { "start the daemon, which renews it" } else { anew };
+            found.fail(format!("it has expired; correct this machine's clock if that is ahead, or {remedy}"));
             return None;
         }
         (Err(error), _) => found.fail(format!("{error:#}; {anew}")),
