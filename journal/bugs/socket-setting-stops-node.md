@@ -9,7 +9,7 @@ With `socket = "/run/other/"`, `roam daemon --check` finds the settings good. Th
 `preflight::check` refuses only an existing folder. `Listeners::bind` renames its draft onto the path, whatever is there.
 
 ## Fix
-None yet.
+`server::check_place` refuses a path that ends in a slash, and one where the socket or its draft would replace anything but a socket. Both the check and the daemon's start call it.
 
 ## Test
-`tests/cases/socket-setting-stops-node`, which is expected to fail, also with `FILE=1`. It passes with `CONTROL=1`.
+`tests/cases/socket-setting-stops-node`, which fails without the fix, also with `FILE=1`.

@@ -33,7 +33,7 @@ pub fn check(settings: &Settings) -> Result<()> {
     }
     load_identity(settings).with_context(|| format!("`name` and `identity` ({})", settings.identity().display()))?;
     let socket = settings.socket();
-    ensure!(!socket.is_dir(), "`socket` ({}) is a folder", socket.display());
+    server::check_place(&socket)?;
     let sockets = socket.parent().unwrap_or(&socket).to_owned();
     for (key, folder) in [("state", settings.state()), ("cache", settings.cache()), ("socket", sockets)] {
         check_folder(&folder).with_context(|| format!("`{key}`: cannot make files in {}", folder.display()))?;

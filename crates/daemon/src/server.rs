@@ -3,12 +3,12 @@
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use roam_net::identity::Identity;
 use roam_net::link::{self, Knock, Tag};
 use roam_net::local::{self, Greeting, MESSAGE_LIMIT_BYTES, REQUEST_LIMIT_BYTES, Reader, Writer};
@@ -57,6 +57,17 @@ pub fn draft_of(socket: &Path) -> PathBuf {
     socket.with_extension("new")
 }
 
+/// The socket and its draft replace whatever has their names.
+pub fn check_place(socket: &Path) -> Result<()> {
+    let is_folder = socket.file_name().is_none() || socket.as_os_str().as_encoded_bytes().ends_with(b"/");
+    ensure!(!is_folder && !socket.is_dir(), "`socket` ({}) is a folder", socket.display());
+    for path in [socket, &draft_of(socket)] {
+        let is_taken = path.metadata().is_ok_and(|it| !it.file_type().is_socket());
+        ensure!(!is_taken, "`socket` would replace {}, which is no socket", path.display());
+    }
+    Ok(())
+}
+
 impl Listeners {
     pub fn bind(
         settings: &Settings,
@@ -68,6 +79,7 @@ impl Listeners {
         let filtered = |listener| FilteredListener::new(listener, Exempt::SynWith(offset, mark));
         let (remote, loopback) = (filtered(remote)?, loopback.map(filtered).transpose()?);
         let path = settings.socket();
+        check_place(&path)?;
         // In one step, so that a command never finds the socket missing, or closed to it.
         let (restarted, draft) = (path.exists(), draft_of(&path));
         let _ = fs::remove_file(&draft);
