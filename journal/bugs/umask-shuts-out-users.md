@@ -9,7 +9,7 @@ Root starts the daemon under `umask 077`. Each user is told that no daemon answe
 `Listeners::bind` makes the socket's folder with mode 755, from which the mask takes its part. The daemon never sets a mask of its own.
 
 ## Fix
-None yet.
+The daemon sets the mask 022, which is what it has under systemd. A folder that exists already keeps its mode.
 
 ## Test
-`tests/cases/umask-shuts-out-users`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/umask-shuts-out-users`, which fails without the fix.

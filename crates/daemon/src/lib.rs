@@ -131,6 +131,8 @@ pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         return Err(BadSetting(lack).into());
     }
     raise_descriptor_limit();
+    // As under systemd. Users must get through the folders that it makes, and what is private says so itself.
+    rustix::process::umask(0o022.into());
     // Its work grows with the number of runners, and its part of a core that they fill would shrink with it.
     if let Err(error) = roam_os::inherit::outweigh_children() {
         tracing::warn!(%error, "the daemon will be slow to answer while its runners are busy");
