@@ -9,7 +9,7 @@ The settings name a socket, and are changed to name another. The reload is refus
 Commands try the default socket, and then the one that the file names now (`try_to_connect` in `cli/src/client.rs`). Nothing records the one that is in force.
 
 ## Fix
-None yet.
+A daemon that has taken its socket from the default file leaves a link to it at `/run/roam/socket-in-force`. Commands try that after the default socket, and before the settings.
 
 ## Test
-`tests/cases/refused-socket-hides-daemon`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/refused-socket-hides-daemon`, which fails without the fix.

@@ -116,8 +116,11 @@ fn try_to_connect() -> (io::Result<UnixStream>, PathBuf) {
         return attempt(path.into());
     }
     let usual = attempt(roam_daemon::DEFAULT_SOCKET.into());
-    let named = usual.0.is_err().then(roam_daemon::named_socket).flatten();
-    named.filter(|path| path.exists()).map_or(usual, attempt)
+    let try_next = |last: (io::Result<UnixStream>, PathBuf), find: fn() -> Option<PathBuf>| {
+        last.0.is_err().then(find).flatten().filter(|path| path.exists()).map_or(last, attempt)
+    };
+    let in_force = try_next(usual, || std::fs::read_link(roam_daemon::SOCKET_IN_FORCE).ok());
+    try_next(in_force, roam_daemon::named_socket)
 }
 
 fn connect() -> Result<UnixStream> {

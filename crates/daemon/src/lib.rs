@@ -67,7 +67,7 @@ use roam_net::identity::Identity;
 use roam_net::version::Protocol;
 use roam_protocol::NodeId;
 use roam_protocol::local::NodeSpec;
-pub use settings::{DEFAULT_SOCKET, Settings, named_socket};
+pub use settings::{DEFAULT_SOCKET, SOCKET_IN_FORCE, Settings, named_socket};
 pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, keeper_of, waived_by};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};
@@ -156,6 +156,10 @@ async fn serve(flags: Settings, settings: Settings, inherited: Vec<OwnedFd>) -> 
     let state = state::State::open(&settings.state())?;
     let ports = ports::Ports::open(&settings, inherited)?;
     let listeners = server::Listeners::bind(&settings, &identity, ports.peers()?, ports.loopback()?)?;
+    if flags.config.is_none() && flags.socket.is_none() {
+        // Without the link, commands still find the socket in the settings.
+        let _ = server::link_to(&settings.socket());
+    }
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();

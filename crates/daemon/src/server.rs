@@ -23,6 +23,7 @@ use crate::commands::{Caller, resource_for, send_reply};
 use crate::floods::{Exempt, FloodFilter};
 use crate::pre_auth::{Place, PreAuth, Source};
 use crate::quotas::Resource;
+use crate::settings::{DEFAULT_SOCKET, SOCKET_IN_FORCE};
 use crate::{Daemon, Settings};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
@@ -66,6 +67,19 @@ pub fn check_place(socket: &Path) -> Result<()> {
         ensure!(!is_taken, "`socket` would replace {}, which is no socket", path.display());
     }
     Ok(())
+}
+
+/// Leaves a link to the socket, unless it is the one that commands try first.
+pub fn link_to(socket: &Path) -> io::Result<()> {
+    let link = Path::new(SOCKET_IN_FORCE);
+    if link.is_symlink() {
+        fs::remove_file(link)?;
+    }
+    if socket == Path::new(DEFAULT_SOCKET) {
+        return Ok(());
+    }
+    fs::create_dir_all(link.parent().unwrap_or(link))?;
+    std::os::unix::fs::symlink(socket, link)
 }
 
 impl Listeners {

@@ -20,6 +20,8 @@ use crate::{disk, machine};
 
 const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
 pub const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
+/// A link to the socket that the machine's daemon has taken from the default file, which may name another by now.
+pub const SOCKET_IN_FORCE: &str = "/run/roam/socket-in-force";
 const METRICS_PORT: u16 = 7627;
 
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
