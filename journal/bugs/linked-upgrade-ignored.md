@@ -9,7 +9,7 @@ Found by a model testing the operator's tools, at 93e5b235. It breaks M13.
 `Versions::new` (`daemon/src/upgrade.rs`) takes the installed program from `current_exe`, which has resolved the link.
 
 ## Fix
-None yet.
+The daemon remembers the path by which it was started (`AT_EXECFN`), if that leads to its program.
 
 ## Test
-`tests/cases/linked-upgrade-ignored`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/linked-upgrade-ignored`, which fails without the fix.

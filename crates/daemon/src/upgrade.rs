@@ -6,10 +6,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -68,7 +70,7 @@ impl Versions {
         let program = match std::env::var_os(INSTALLED_VARIABLE) {
             // It would be called `exe`.
             Some(installed) => rustix::thread::set_name(c"roam").map(|()| installed.into())?,
-            None => std::env::current_exe().context("finding this program")?,
+            None => path_as_started().context("finding this program")?,
         };
         let (awaited, foreigners, orphans) = Default::default();
         Ok(Versions {
@@ -108,6 +110,14 @@ impl Versions {
         };
         anyhow!("starting {}: {error}", self.program.display())
     }
+}
+
+/// With its symbolic links, which an upgrade may point elsewhere. Those in `/proc` and `/dev` name no installed file.
+fn path_as_started() -> io::Result<PathBuf> {
+    let resolved = std::env::current_exe()?;
+    let given = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes())).ok();
+    let is_lasting = |path: &PathBuf| !path.starts_with("/proc") && !path.starts_with("/dev");
+    Ok(given.filter(|path| is_lasting(path) && path.canonicalize().is_ok_and(|it| it == resolved)).unwrap_or(resolved))
 }
 
 /// Also makes sure that the program will accept the settings.
