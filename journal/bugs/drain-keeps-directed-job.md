@@ -9,7 +9,7 @@ A guest of a job with `--on n1` was still there 45 s after `roam drain`, beside 
 `eviction` (`sched/src/job/queue.rs`) heeds no pressure in the mode `Directed`. Only a shutdown overrides that.
 
 ## Fix
-None yet. Sending such guests home [has filled it before](born-on-drained-host.md).
+None yet. Sending such guests home [has filled it before](born-on-drained-host.md). The documents also disagree: M1 has no exception, but U8 says that `--on` keeps a process there, and `docs/placement.md` that it turns eviction off.
 
 ## Test
 `tests/cases/drain-keeps-directed-job`, which is expected to fail. It passes with `CONTROL=1`.

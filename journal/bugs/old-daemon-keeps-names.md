@@ -11,7 +11,8 @@ The set-up of `tests/cases/expired-host-goes-on` does just that. With eight labs
 [A named `identity`](old-names-after-refounding.md) has the same effect without a race.
 
 ## Fix
-None yet.
+A third line of the roster has the fingerprint of the cluster's authority, and a roster of another cluster is not read. One without that line is believed, so a daemon of an earlier version can still pass names on.
+After a downgrade the roster's edition reads as 0, so a node that was revoked and has joined again is left out until it is next met.
 
 ## Test
-`tests/cases/old-daemon-keeps-names`, which is expected to fail. It passes with `CONTROL=1`.
+`tests/cases/old-daemon-keeps-names`, which fails without the fix.

@@ -9,7 +9,7 @@ The settings name an `identity`. As the manual says for a stolen first machine, 
 `start` (`daemon/src/enrolment.rs`) forgets the roster in the state folder only if the identity is in the usual place. Members then vouch for the old names.
 
 ## Fix
-`roam init` and `roam join` forget the roster in the state folder of the settings that name the new identity. An identity that is only given by `--identity` is some other daemon's, and leaves this machine's roster alone.
+The roster [names its cluster](old-daemon-keeps-names.md). A first attempt had `roam init` and `roam join` find the state folder that belongs to the identity. That passed this case, but left the race with a running daemon.
 
 ## Test
 `tests/cases/old-names-after-refounding`, which fails without the fix.

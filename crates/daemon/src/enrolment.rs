@@ -174,16 +174,10 @@ fn is_usual(settings: &Settings) -> bool {
 /// Gives a new member a fresh start, and says what is left to do.
 fn start(settings: &Settings) -> &'static str {
     roster::forget(&settings.identity());
-    // The state is that of the daemon whose file names this identity. The default folder is the default file's.
-    for config in [None, settings.config.clone()] {
-        if let Ok(daemon) = (Files { config, identity: None }).settings()
-            && daemon.identity() == settings.identity()
-            && (daemon.config.is_none() || daemon.state.is_some())
-        {
-            roster::forget(&daemon.state());
-        }
-    }
-    let started = is_usual(settings).then(systemd::start_daemon);
+    let started = is_usual(settings).then(|| {
+        roster::forget(&settings.state());
+        systemd::start_daemon()
+    });
     match started.flatten() {
         Some(true) => "Its daemon is running.",
         Some(false) => "Its daemon did not start; `roam doctor` says why.",

@@ -178,7 +178,7 @@ async fn serve(flags: Settings, settings: Settings, inherited: Vec<OwnedFd>) -> 
         started: Instant::now(),
         gossip: gossip::Gossip::new(&settings, ports.gossip()?, &identity, generation).await?,
         trust: trust::Trust::new(&settings, &identity),
-        roster: roster::Roster::load(&settings, &identity.register().current()),
+        roster: roster::Roster::load(&settings, &identity),
         versions: upgrade::Versions::new(flags)?,
         identity,
         peers: peers::Peers::default(),

@@ -26,7 +26,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 pub async fn revoke(settings: &Settings, node: &NodeId, listed: Vec<NodeRow>) -> Result<()> {
     let (authority, identity) = (Authority::open(&settings.identity())?, Identity::load(&settings.identity())?);
     let (own, register) = (identity.node(), identity.register());
-    let mut addresses = roster::read(settings, &register.current());
+    let mut addresses = roster::read(settings, &identity);
     let is_heard = |row: &NodeRow| row.state != NodeState::Down || row.other_protocol.is_some();
     addresses.extend(listed.into_iter().filter(is_heard).map(|row| (row.name, row.address)));
     let own_address = SocketAddr::new(settings.address().unwrap_or(Ipv4Addr::LOCALHOST.into()), settings.port());

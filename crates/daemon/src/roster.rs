@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use roam_net::charter::Charter;
+use roam_net::charter::Fingerprint;
+use roam_net::identity::Identity;
 use roam_protocol::{NodeId, Peer};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -38,8 +39,8 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn load(settings: &Settings, charter: &Charter) -> Self {
-        Self { addresses: read(settings, charter).into(), is_saved: false.into(), is_on_record: true.into() }
+    pub fn load(settings: &Settings, identity: &Identity) -> Self {
+        Self { addresses: read(settings, identity).into(), is_saved: false.into(), is_on_record: true.into() }
     }
 
     pub fn meet(&self, Peer { node, address }: Peer) {
@@ -82,9 +83,11 @@ impl Daemon {
     async fn save_roster(&self, is_first: bool) -> bool {
         let (addresses, identity) = (self.roster.addresses.borrow().clone(), self.settings.identity());
         let (copy, edition) = (addresses.clone(), self.trust.changes().borrow().edition());
-        let is_copied =
-            !is_first || matches!(self.trust.disk.run(move || write(&identity, &copy, edition)).await, Some(Ok(())));
-        matches!(self.state.on_disk(move |state| write(state, &addresses, edition)).await, Some(Ok(()))) && is_copied
+        let cluster = self.identity.register().cluster();
+        let is_copied = !is_first
+            || matches!(self.trust.disk.run(move || write(&identity, &copy, edition, cluster)).await, Some(Ok(())));
+        matches!(self.state.on_disk(move |state| write(state, &addresses, edition, cluster)).await, Some(Ok(())))
+            && is_copied
     }
 
     /// A first machine that was restored gets back the records of those that joined after its backup, as it meets them.
@@ -110,10 +113,16 @@ pub fn forget(folder: &Path) {
 }
 
 /// A second line has the edition of the charter that the list has heeded. Nodes that were revoked later are left out.
-pub fn read(settings: &Settings, charter: &Charter) -> Addresses {
+/// A third names the cluster, since the daemon of an earlier one may have written the list. Old versions wrote neither.
+pub fn read(settings: &Settings, identity: &Identity) -> Addresses {
+    let (charter, own) = (identity.register().current(), identity.register().cluster());
     let read = |folder: &Path| {
         let text = fs::read_to_string(folder.join(FILE)).ok()?;
-        let (list, edition) = text.split_once('\n').unwrap_or((&text, ""));
+        let mut lines = text.lines();
+        let (list, edition, cluster) = (lines.next()?, lines.next().unwrap_or_default(), lines.next());
+        if cluster.is_some_and(|line| serde_json::from_str::<Fingerprint>(line).is_ok_and(|cluster| cluster != own)) {
+            return None;
+        }
         let mut addresses: Addresses = serde_json::from_str(list).ok()?;
         charter.revoked_after(edition.parse().unwrap_or(0)).for_each(|node| _ = addresses.remove(node));
         Some(addresses)
@@ -121,10 +130,10 @@ pub fn read(settings: &Settings, charter: &Charter) -> Addresses {
     [settings.identity(), settings.state()].iter().filter_map(|folder| read(folder)).flatten().collect()
 }
 
-fn write(folder: &Path, addresses: &Addresses, edition: u16) -> io::Result<()> {
+fn write(folder: &Path, addresses: &Addresses, edition: u16, cluster: Fingerprint) -> io::Result<()> {
     let draft = folder.join(FILE).with_extension("new");
     let _ = fs::remove_file(&draft);
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-    write!(file, "{}\n{edition}", serde_json::to_string(addresses)?)?;
+    write!(file, "{}\n{edition}\n{}", serde_json::to_string(addresses)?, serde_json::to_string(&cluster)?)?;
     fs::rename(draft, folder.join(FILE))
 }

@@ -15,7 +15,7 @@ use roam_os::credentials::as_node;
 use roam_protocol::NodeId;
 use rustls::pki_types::CertificateDer;
 
-use crate::charter::{Branches, Charter, SignedCharter};
+use crate::charter::{Branches, Charter, Fingerprint, SignedCharter};
 use crate::enrolment::credentials::{SECRET, write_file};
 use crate::identity::{AUTHORITY_FILE, CHARTER_FILE, KEY_FILE, read_pem};
 use crate::reread::Rereader;
@@ -71,6 +71,11 @@ impl Register {
         let edition_in_file = branches.union().edition();
         let copy = Arc::new(Mutex::new(Copy { branches, looked: Instant::now(), version, edition_in_file }));
         Ok(Self { folder: folder.to_owned(), authority, copy, terms: Terms::default(), rereader: Rereader::default() })
+    }
+
+    /// Tells this cluster from any other.
+    pub fn cluster(&self) -> Fingerprint {
+        Fingerprint::of(&self.authority)
     }
 
     /// The node that keeps the authority, if the authority's certificate names it.

@@ -139,7 +139,7 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
     let (authority, charter) = (Authority::open(&settings.identity()), identity.register().current());
     // The certificates in an old backup may have been renewed since.
     let known = |authority: Authority| {
-        authority.members(&charter).into_iter().chain(roster::read(settings, &charter).into_keys())
+        authority.members(&charter).into_iter().chain(roster::read(settings, identity).into_keys())
     };
     let mut members = BTreeSet::from_iter(authority.into_iter().flat_map(known));
     members.retain(|member| member != identity.node());
