@@ -6,7 +6,8 @@ Found by a model trying to break [the fix for an interrupted make](interrupted-m
 `make -j40` runs `cp input $@ && ./simulate` on four cores. After Ctrl-C it ends in 11 s, and natively at once. A recipe of one command ends in 0.3 s.
 
 ## Cause
-Not established. The time fits `PATIENCE` plus `LONGEST_DELAY` in `catching_up.rs`, so a shell that waits may be taken for one that is kept from the CPU.
+The workers test for a file as they compute, which passes for loading, so each uses its whole turn of up to 0.9 s of CPU time. And a log showed 16 of them catching up at once on one core, since
+those that placement has let go do not wait in line. They ended at `LONGEST_DELAY`. The first guess, a shell that waits, was wrong.
 
 ## Test
 `tests/cases/ctrl-c-ends-make-late`, which is expected to fail. It passes with `CONTROL=1`, which leaves roam out.

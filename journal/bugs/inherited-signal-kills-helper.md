@@ -7,7 +7,7 @@ Likewise `mkdir` gives 138, and a worker that prints a line before it sets its h
 
 **Cause.** The first child of a process that catches up inherits the signal, and takes it before its first effect. Natively that child had ended, or had set its handler, long before the signal was sent.
 
-**Fix.** Only SIGINT and SIGQUIT are inherited, by which a user means to end the commands too. Any other comes before the fork, as it did. [SIGTERM and SIGHUP](kill-misses-shells-command.md) were later inherited again, but spare a short helper.
+**Fix.** Only SIGINT and SIGQUIT are inherited, by which a user means to end the commands too. Any other comes before the fork, as it did. [The SIGTERM of `roam kill`](kill-misses-shells-command.md) was later inherited again, but spares a short helper.
 
 **Test.** `tests/cases/inherited-signal-kills-helper`.
 

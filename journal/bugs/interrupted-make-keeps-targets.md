@@ -21,7 +21,7 @@ and does not look again when the worker has died. So the worker's `open` comes a
 It is the cause of `held-writes-after-signal`, which showed only some late writes.
 
 ## Fix
-Each process shares with its descendants when it last handled SIGINT, SIGQUIT, SIGTERM or SIGHUP (`home/src/record/lineage.rs`). One that is catching up for such a signal takes it
+Each process shares with its descendants when it last handled SIGINT, SIGQUIT, SIGTERM or SIGHUP (`home/src/record/lineage.rs`). One that is catching up for such a signal, and would die of it, takes it
 before it makes a file, if one of its eight nearest forebears has done so since. That is the order of a native worker that was slow to start.
 
 | option | verdict |
@@ -32,7 +32,7 @@ before it makes a file, if one of its eight nearest forebears has done so since.
 
 **Cost.** Such a worker does die, with nothing done, if its parent handles the signal too.
 
-**Not covered.** A parent that takes the signal by `sigwait` or a signalfd, or that cleans up because another child has died. A late `mkdir` or `rename`.
+**Not covered.** A worker that handles the signal, as Python and dash do SIGINT ([why](ctrl-c-misses-redirected-command.md)): `tests/cases/handler-keeps-target` is expected to fail. A parent that takes the signal by `sigwait` or a signalfd, or that cleans up because another child has died. A late `mkdir` or `rename`.
 
 ## Test
 `tests/cases/interrupted-make-keeps-targets`. It failed 3 of 3 runs before the fix, and passed 3 of 3 with `CONTROL=1`, which leaves roam out.

@@ -12,15 +12,17 @@ It is the first cause of [ctrl-c-misses-shells-child](ctrl-c-misses-shells-child
 With a trap on EXIT, bash handles SIGTERM. Catching up gives it the signal just before its fork, where bash only notes it, forks, and waits for a child that never had the signal.
 
 ## Fix
-SIGTERM and SIGHUP are inherited too, and `roam kill` counts as a signal for a group. Unlike a key they do not come before the heir's first effect, so a short helper
+The SIGTERM of `roam kill` is inherited too. So at first was any SIGTERM or SIGHUP for a group, but that [killed helpers](sigterm-kills-helper.md). Unlike a key it does not come before the heir's first effect, so a short helper
 [still ends by itself](inherited-signal-kills-helper.md). The cost: a script that traps SIGTERM and goes on can lose a first command that computes for over 10 ms or waits.
 
 With that alone, 5 to 14 commands were left in some runs. An heir got what was left of its parent's turn by the clock, which on a busy home is nothing. It then took the signal
 before its exec, where bash's handler drops it. It now gets the CPU time that its parent has not used.
 
 ## What is left
-One command of 16 was left in 1 of 12 runs. Its shell had just been let go, and the signal met the child between its fork and its exec. Native runs have that race too, for
+A SIGTERM or SIGHUP for a group misses the commands as before. While it was inherited, a test of it still missed one command in 1 of 44 runs, for no known reason; that form went with the fix.
+
+After `roam kill`, one command of 16 was left in 1 of 12 runs. Its shell had just been let go, and the signal met the child between its fork and its exec. Native runs have that race too, for
 microseconds; tracing stretches it to milliseconds.
 
 ## Test
-The first two forms of `tests/cases/ctrl-c-misses-shells-child` have shells that are all held. What is left shows in `tests/cases/kill-misses-shells-command`, which is expected to fail. It passes with `CONTROL=1`, which leaves roam out, and with `CONTROL=2`, which leaves the trap out.
+The first form of `tests/cases/ctrl-c-misses-shells-child` has shells that are all held. What is left shows in `tests/cases/kill-misses-shells-command`, which is expected to fail. It passes with `CONTROL=1`, which leaves roam out, and with `CONTROL=2`, which leaves the trap out.

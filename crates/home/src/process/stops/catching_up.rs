@@ -7,9 +7,9 @@
 //! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
 //! (journal/bugs/signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
 //!
-//! A signal that asks a whole group to end natively reaches the children that the process would have had by then. So those that it has
-//! while it catches up are its heirs: they get the signal too (journal/bugs/ctrl-c-misses-shells-child.md). And a forebear that handles
-//! such a signal may delete unfinished files, so none is made after that (journal/bugs/interrupted-make-keeps-targets.md).
+//! A SIGINT or SIGQUIT for a whole group, or `roam kill`, natively reaches the children that the process would have had by then. So those
+//! that it has while it catches up are its heirs: they get the signal too (journal/bugs/ctrl-c-misses-shells-child.md). And a forebear's
+//! handler may delete unfinished files, so a doomed process makes none after that (journal/bugs/interrupted-make-keeps-targets.md).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -273,11 +273,17 @@ impl Process {
         let has_waited = !is_napping && (is_asleep || !is_key && has_listened(&tracee)?);
         let is_due = !is_behind || is_full || has_waited || !can_wait(info, action, group);
         if is_due || group != self.pid || !self.begin_catching_up_for(tid, action) {
+            // Its reader may have died of the signal that natively would have ended this process at the same moment.
+            let is_doomed = |it: &UnderWay| {
+                it.tid == tid && tracee.mask().is_ok_and(|blocked| it.signals_that_are_fatal(self.pid) & !blocked != 0)
+            };
+            let is_dropped =
+                info.signal() == libc::SIGPIPE && self.catch_up.under_way.as_deref().is_some_and(is_doomed);
             if let Some(earlier) = self.catch_up.under_way.as_mut().and_then(|it| it.swap_for_earlier(info)) {
                 tracee.set_signal_info(earlier)?;
             }
             self.catch_up.debt = Debt::None;
-            return self.end_catching_up().map(|()| false);
+            return self.end_catching_up().map(|()| is_dropped);
         }
         let is_for_group = self.is_for_group(info);
         for it in self.catch_up.under_way.iter_mut() {
@@ -293,10 +299,13 @@ impl Process {
 
     /// Only for those by which a user ends a command. Any other would kill a script's first helper, which natively has long ended.
     fn is_for_group(&self, info: SignalInfo) -> bool {
-        let signal = info.signal();
-        let was_for_all =
-            || sendings::was_for_group(self.pid.0, signal) || self.job.broadcast.has_just_sent(self.pid, signal);
-        asks_to_end(signal) && (info.code() == libc::SI_KERNEL || info.code() == libc::SI_USER && was_for_all())
+        let (signal, is_key) = (info.signal(), KEYS.contains(&info.signal()));
+        match info.code() {
+            libc::SI_KERNEL => is_key,
+            libc::SI_USER if is_key && sendings::was_for_group(self.pid.0, signal) => true,
+            libc::SI_USER => (is_key || signal == libc::SIGTERM) && self.job.broadcast.has_just_sent(self.pid, signal),
+            _ => false,
+        }
     }
 
     /// For a thread that is about to be parked, after which nothing shows what its last call was.
@@ -657,9 +666,11 @@ impl UnderWay {
         fatal_among(self.all_signals(), process)
     }
 
+    /// Not if it handles the signal: a shell would only note that, and start a command that is no heir.
     fn may_be_cleaned_up(&self, record: &Record) -> bool {
-        self.signals.iter().any(|info| asks_to_end(info.signal()))
-            && record.lineage.was_forebear_asked_since(self.sent_after)
+        let endings = self.signals.iter().map(|info| info.signal()).filter(|signal| asks_to_end(*signal));
+        record.lineage.was_forebear_asked_since(self.sent_after)
+            && fatal_among(endings.fold(0, |all, signal| all | signal_bit(signal)), self.tid) != 0
     }
 
     fn may_have_heir(&self) -> bool {
@@ -674,7 +685,7 @@ impl UnderWay {
         Ok(match registers.orig_rax as i64 {
             _ if !thread.is_in_native_call()? => Step::Waits,
             _ if self.has_news && fresh_files::has_effect(registers) => Step::Skip(-ERESTARTNOINTR),
-            _ if self.may_be_cleaned_up(record) && fresh_files::may_make_file(thread, registers) => {
+            _ if fresh_files::may_make_file(thread, registers) && self.may_be_cleaned_up(record) => {
                 Step::Skip(-ERESTARTNOINTR)
             }
             SYS_open | SYS_openat | SYS_stat | SYS_newfstatat | SYS_statx | SYS_access => Step::Loads,
