@@ -154,6 +154,7 @@ int main(int count, char **words) {
         case '2':
             while (access("go", F_OK) && !close(open("progress", O_RDONLY))) await(".", "input");
             break;
+        case '/': bad = !access("stop", F_OK) || close(open("progress", O_RDONLY)); break;
         case 'J': pthread_create(&(pthread_t){0}, NULL, find_go, NULL); break;
         case 'D':
             for (int is_missing = access("go", F_OK); is_missing && !has_found;) await(".", NULL);
