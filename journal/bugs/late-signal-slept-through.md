@@ -10,5 +10,5 @@ Natively it ends after a second. It now sleeps on, as it did at 1505b09d. Just b
 A signal that was taken 250 ms before a sleep began no longer ends it. Python's own handler only sets a flag, at which the interpreter looks when the sleep returns.
 By reading, that goes for `KeyboardInterrupt` too.
 
-## State
-Open; no fix has been tried. `tests/cases/late-signal-slept-through` shows it, and is expected to fail.
+## Fix
+That change is undone. `tests/cases/late-signal-slept-through` is the test.

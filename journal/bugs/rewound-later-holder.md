@@ -7,4 +7,6 @@ The rewound process loads those bytes, and ends with status 0. Without the first
 
 **Cause.** The close trips the wire. The comparison now passes, and `MappedInput::owe` sets a new wire, but keeps the count of writers from the rewinding. The third brings the count back to that, and so is not taken for a new writer.
 
-**Open.** `tests/cases/rewound-later-holder` shows it. It fails at 1505b09d too.
+**Fix.** That change is undone, since a rare death is better than wrong data.
+
+**Test.** `tests/cases/rewound-later-holder`. It fails at 1505b09d too.

@@ -450,8 +450,6 @@ pub struct Signal {
     pub on_signal_stack: bool,
     /// For a timer's tick: the next comes no earlier than this, on home's monotonic clock.
     pub next_tick_ns: Option<u64>,
-    /// When the deputy took it, on the same clock.
-    pub taken_ns: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

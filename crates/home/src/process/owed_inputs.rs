@@ -1,6 +1,5 @@
 //! Notes what a process reads while it could be rewound, and sees to it that it gets the same afterwards: see `recovery::inputs`.
 
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -194,20 +193,10 @@ impl Process {
             }
             Request::Access(Access::Read(_), _) => {}
             Request::Access(Access::Word(change), _) if change.bits == 0 => {}
-            Request::Access(Access::Word(change), _) => Box::pin(self.note_stores(&[change.place()])).await?,
-            Request::Access(Access::Write(places, _), _) => Box::pin(self.note_stores(places)).await?,
+            Request::Access(Access::Word(change), _) => mapped.note_store(&change.place()),
+            Request::Access(Access::Write(places, _), _) => places.iter().for_each(|place| mapped.note_store(place)),
             Request::Access(..) => mapped.note_unseen_stores(),
             _ => {}
-        }
-        Ok(())
-    }
-
-    async fn note_stores(&mut self, places: &[Range<u64>]) -> anyhow::Result<()> {
-        if self.program.owed_inputs.mapped.need_every_call() {
-            let task = self.any_thread()?.task()?;
-            for place in places {
-                self.program.owed_inputs.mapped.note_store(&task, &self.job.files, place).await;
-            }
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -19,7 +20,6 @@ use roam_protocol::image::{Audience, Backing, FileId, Image};
 use rustix::fs::AtFlags;
 use rustix::fs::inotify::WatchFlags;
 
-use super::own_stores::{MOST_COPIED_BYTES, OwnStores};
 use crate::files::Files;
 use crate::files::copies::MappedCopies;
 use crate::files::inotify::{Client, Tripwire};
@@ -29,6 +29,8 @@ use crate::files::sources::Source;
 const ONLY_MEMORY: [&str; 5] = ["/dev/zero", "/dev/shm/sem.", "/memfd:", "/SYSV", "/tmp/hsperfdata_"];
 /// Of a file that has no hash yet. Its process waits for that.
 const MOST_HASHED_BYTES: u64 = 256 << 20;
+/// Of a file that takes the process's stores. It is compared again whenever one of those dirties a page.
+const MOST_COPIED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub struct MappedInput {
@@ -37,10 +39,10 @@ pub struct MappedInput {
     /// With which it was last known to have its bytes.
     stamp: Option<Stamp>,
     bytes: Option<FileId>,
-    /// Whether the process's own stores can change the file, and whether it may have made any that are not compared as they come.
+    /// Whether the process's own stores can change the file, and whether it may have made any that are not noted in a `copy`.
     takes_stores: bool,
     has_stores: bool,
-    stores: Option<OwnStores>,
+    copy: Option<OwedBytes>,
     /// Own stores change its times just as another's changes do. But those raise an event, or have a writer that is still there.
     writes: Option<Arc<Tripwire>>,
     /// How many open files could write to it at the rewinding.
@@ -48,6 +50,35 @@ pub struct MappedInput {
     /// Of one of its mappings, as /proc shows them.
     range: Range<u64>,
     inode: u64,
+}
+
+/// A file's contents at the rewinding, without the bytes that the process has stored since.
+#[derive(Clone)]
+struct OwedBytes {
+    bytes: Vec<Option<u8>>,
+    /// The addresses of its shared mappings, each with its offset in the file.
+    views: Vec<(Range<u64>, u64)>,
+}
+
+impl OwedBytes {
+    async fn of(process: &Task, file: &Mapped, len: u64, inode: u64) -> Option<Self> {
+        let regions = maps::list(process.tid()).ok()?.into_iter().filter(|it| it.shared && it.inode == inode);
+        let views = regions.map(|region| (region.range, region.offset)).collect();
+        Some(Self { bytes: contents(file, len).await.ok()?.into_iter().map(Some).collect(), views })
+    }
+
+    fn note_store(&mut self, place: &Range<u64>) {
+        let len = self.bytes.len() as u64;
+        for (view, offset) in &self.views {
+            let in_file = |address: u64| (address.clamp(view.start, view.end) - view.start + offset).min(len) as usize;
+            self.bytes.get_mut(in_file(place.start)..in_file(place.end)).unwrap_or_default().fill(None);
+        }
+    }
+
+    async fn are_in(&self, file: &Mapped) -> bool {
+        let now = contents(file, self.bytes.len() as u64).await;
+        now.is_ok_and(|now| self.bytes.iter().zip(now).all(|(owed, now)| owed.is_none_or(|owed| owed == now)))
+    }
 }
 
 #[derive(Default)]
@@ -89,8 +120,8 @@ impl MappedInput {
         let (_, version) = file_at(process, &region.range)?;
         let (name, range, inode) = (PathBuf::from(&region.name), region.range.clone(), region.inode);
         let (identity, stamp) = (version.identity, Some(version.stamp()));
-        let (bytes, takes_stores, has_stores, stores, writes, writers) = Default::default();
-        Ok(Self { name, identity, stamp, bytes, takes_stores, has_stores, stores, writes, writers, range, inode })
+        let (bytes, takes_stores, has_stores, copy, writes, writers) = Default::default();
+        Ok(Self { name, identity, stamp, bytes, takes_stores, has_stores, copy, writes, writers, range, inode })
     }
 
     /// For one that may have changed. `None` if it is no longer mapped.
@@ -125,37 +156,12 @@ impl MappedInput {
         let is_named = self.bytes.is_some();
         if let Some(stamp) = self.stamp.filter(|stamp| may_read && !is_named && stamp.len <= MOST_HASHED_BYTES) {
             self.bytes = first_bytes(&file, stamp.len, Audience::Everyone).await.ok();
-            self.stores = self.takes_stores.then(|| OwnStores::new(stamp.len, &self.views(process)));
-            if self.is_small()
-                && let Some(stores) = &mut self.stores
-            {
-                _ = stores.copy(&file, stores.lacking(&(0..stamp.len))).await;
+            if self.takes_stores && stamp.len <= MOST_COPIED_BYTES {
+                self.copy = OwedBytes::of(process, &file, stamp.len, self.inode).await;
             }
         }
         let stamp = file.servers_version().await.ok()?.stamp();
         (is_named || self.stamp == Some(stamp)).then_some(())
-    }
-
-    fn views(&self, process: &Task) -> Vec<Region> {
-        maps::list(process.tid()).into_iter().flatten().filter(|it| it.shared && it.inode == self.inode).collect()
-    }
-
-    /// Whether it is copied at the rewinding, and compared again whenever one of the process's stores dirties a page.
-    fn is_small(&self) -> bool {
-        self.bytes.is_some_and(|id| id.len <= MOST_COPIED_BYTES)
-    }
-
-    async fn note_store(&mut self, process: &Task, files: &Files, place: &Range<u64>) -> Option<()> {
-        self.has_stores |= self.takes_stores && !(self.is_small() && self.stores.is_some());
-        for part in self.stores.as_ref()?.parts_at(place) {
-            let lacking = self.stores.as_ref()?.lacking(&part);
-            if !lacking.is_empty() {
-                let file = Mapped::of_input(&files.servers, &File::from(self.find(process)?.0)).ok()?;
-                self.stores.as_mut()?.copy(&file, lacking).await.ok()?;
-            }
-            self.stores.as_mut()?.note(&part);
-        }
-        Some(())
     }
 
     fn has_no_new_writer(&self, place: &OwnedFd) -> bool {
@@ -173,12 +179,10 @@ impl MappedInput {
             return Some(false);
         };
         // In this order, so that a change during the comparison is noticed at the next look.
-        // Beside its stores to a large file, the times are never trusted again, since another's may leave them as they are.
-        let trusts_times = self.is_small() || self.stores.as_ref().is_none_or(OwnStores::is_empty);
-        self.stamp = Some(now.stamp()).filter(|_| trusts_times && now.rest_of_tick().is_none());
+        self.stamp = Some(now.stamp()).filter(|_| now.rest_of_tick().is_none());
         let is_owed = self.owe(process, files, false).await.is_some();
-        let has_bytes = match &self.stores {
-            Some(stores) => stores.are_only_change(&file, id).await,
+        let has_bytes = match &self.copy {
+            Some(copy) => copy.are_in(&file).await,
             None => first_bytes(&file, id.len, id.audience).await.is_ok_and(|found| found == id),
         };
         Some(is_owed && has_bytes)
@@ -222,9 +226,12 @@ impl OwedMappings {
     }
 
     /// The process is about to store at these addresses.
-    pub async fn note_store(&mut self, process: &Task, files: &Files, place: &Range<u64>) {
+    pub fn note_store(&mut self, place: &Range<u64>) {
         for input in &mut self.files {
-            input.note_store(process, files, place).await;
+            match &mut input.copy {
+                Some(copy) => copy.note_store(place),
+                None => input.has_stores = input.takes_stores,
+            }
         }
     }
 
@@ -254,6 +261,12 @@ fn is_file(region: &Region) -> bool {
 
 async fn first_bytes(file: &Mapped, len: u64, audience: Audience) -> io::Result<FileId> {
     let reading = file.with_open(move |opened| Ok(Blob::of(Place::file(opened, len), audience)?.id));
+    file.server.unless_stalled(len, reading).await
+}
+
+async fn contents(file: &Mapped, len: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len as usize];
+    let reading = file.with_open(move |opened| opened.read_exact_at(&mut bytes, 0).map(|()| bytes));
     file.server.unless_stalled(len, reading).await
 }
 

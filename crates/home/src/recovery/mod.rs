@@ -11,7 +11,6 @@ pub mod links;
 pub mod mapped_inputs;
 pub mod own_changes;
 pub mod own_pipes;
-mod own_stores;
 mod store;
 pub mod watchdog;
 

@@ -121,7 +121,6 @@ impl Process {
             restarts: has(libc::SA_RESTART),
             on_signal_stack: has(libc::SA_ONSTACK),
             next_tick_ns: handler.ticks.filter(|_| is_last_tick).map(|ticks| ticks.next_after(monotonic_ns())),
-            taken_ns: monotonic_ns(),
         };
         Ok(Some(Started { signal, has_next: sets.pending() & !mask & !tracee.hidden_signals() != 0 }))
     }

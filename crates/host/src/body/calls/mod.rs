@@ -63,9 +63,8 @@ pub(super) struct Outstanding {
     digest: Option<Digest>,
     /// `Descriptors::table_changes` as it left.
     table_changes: u64,
-    left_ns: u64,
-    /// It is a wait with a timeout, or one from an earlier body. Its length then says nothing of home.
-    is_wait: bool,
+    /// When it left, unless it is a wait with a timeout, whose length says nothing of home.
+    left_ns: Option<u64>,
     /// It asks for the process to be taken home.
     pub goes_home: bool,
 }
@@ -368,16 +367,16 @@ impl Body {
         let Some(receipt) = captured.standing_call.clone() else { return Ok(()) };
         let call = Packet::plain(captured.registers.rax, captured.registers.args());
         self.await_reply(captured.tid, &Request::Packet(call), Then::Unpack(receipt))?;
-        self.thread(captured.tid)?.leave_call_standing()?.is_wait = true;
         self.handle.is_waiter_at_home.set(self.session.runner.is_at_home());
+        self.thread(captured.tid)?.leave_call_standing()?.left_ns = None;
         Ok(())
     }
 
     fn await_reply(&mut self, tid: Pid, request: &Request, then: Then) -> anyhow::Result<()> {
         let trip = self.begin_trip(request);
         let (effect, table_changes) = (self.begin_effect(tid, request), self.descriptors.table_changes);
-        let is_wait = matches!(request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
-        let (thread, left_ns) = (self.thread(tid)?, monotonic_ns());
+        let is_timed = matches!(request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
+        let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
         let goes_home = matches!(request, Request::GoHome { .. });
         // Or it would be looked at again, and sent twice.
         if let State::Stalled(stall) = &thread.state {
@@ -392,7 +391,6 @@ impl Body {
             trip,
             table_changes,
             left_ns,
-            is_wait,
             goes_home,
         }));
         Ok(())
@@ -469,7 +467,7 @@ impl Body {
         let Some(call) = self.thread(tid)?.take_call().filter(|call| call.sequence == sequence) else {
             bail!("home answered a call that was not made");
         };
-        self.meter(|meter| meter.count_reply((!call.is_wait).then(|| monotonic_ns() - call.left_ns)));
+        self.meter(|meter| meter.count_reply(call.left_ns.map(|left_ns| monotonic_ns() - left_ns)));
         let is_sure = call.table_changes == self.descriptors.table_changes
             && !self.is_table_changing()
             && self.is_own_thread(tid);
@@ -588,15 +586,15 @@ impl Body {
 
     /// Notes where the call was made, to know the return to it from the handler.
     pub(super) async fn withdraw_for_signal(&mut self, tid: Pid, first: Option<&Signal>) -> anyhow::Result<()> {
-        let left_ns = self.thread(tid)?.call().filter(|call| call.is_call()).map(|call| call.left_ns);
+        let is_in_call = self.thread(tid)?.call().is_some_and(Outstanding::is_call);
         self.park_for_handler(tid).await?;
         self.withdraw_call(tid, true).await?;
-        if left_ns.is_some() {
+        if is_in_call {
             self.leave_stub(tid)?;
             let registers = self.tracee(tid)?.registers()?;
             self.thread(tid)?.withdrawn_at = Some([registers.rsp, registers.rip]);
         }
-        first.map_or(Ok(()), |signal| self.note_overtaking(tid, signal, left_ns))
+        first.map_or(Ok(()), |signal| self.note_overtaking(tid, signal, is_in_call))
     }
 
     /// Parks each thread as if it had not yet made its unanswered call. Home carries out only those of the `standing` threads.

@@ -7,48 +7,34 @@ use roam_abi::cpu::{Registers, signal_bit};
 use roam_abi::filter;
 use roam_abi::table::{self, Route};
 use roam_abi::waits::{self, Form, Timeout};
-use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::Overtaken;
 use roam_protocol::link::Signal;
 
-use super::sleeps::is_sleep;
 use crate::body::Body;
 use crate::body::thread::Thread;
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
-/// A signal that is this much older than a sleep did not race with it, but was held up by a fault.
-const LONG_BEFORE_NS: u64 = 250_000_000;
 
 impl Body {
-    /// For a parked thread whose call, if any, has been withdrawn for this signal. `left_ns` is when that call left.
-    pub(super) fn note_overtaking(&mut self, tid: Pid, signal: &Signal, left_ns: Option<u64>) -> anyhow::Result<()> {
-        let is_old = left_ns.is_some_and(|left_ns| self.was_taken_long_before(signal, left_ns));
+    /// For a parked thread whose call, if any, has been withdrawn for this signal.
+    pub(super) fn note_overtaking(&mut self, tid: Pid, signal: &Signal, was_in_call: bool) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         let registers = thread.tracee().registers()?;
         let (nr, args) = (registers.rax, registers.args());
         // The next tick will end it. Under a fast timer, a sleep that goes on with its time left needs every chance to sleep.
         let is_left_to_timer = signal.next_tick_ns.is_some() && waits::time_left(nr, &args).is_some();
-        // A sleep that runs its course costs only time, whereas any other wait might never end.
-        let is_left_to_run = is_old && is_sleep(nr);
         if !signal.info.is_fault()
             && !is_left_to_timer
-            && !is_left_to_run
             && waits::is_ended_by_handler(nr, &args, signal.restarts)
-            && thread.is_before_wait(&registers, left_ns.is_some())
+            && thread.is_before_wait(&registers, was_in_call)
             && !has_own_use(thread.tracee(), nr, &args, signal.info.signal())
         {
             thread.overtaken =
                 Some(Overtaken { place: [registers.rsp, registers.rip], call: (nr, args), is_due: true });
         }
         Ok(())
-    }
-
-    /// Home's clock is known from below, so a signal never seems older than it is. A replay's are all old, which says nothing.
-    fn was_taken_long_before(&self, signal: &Signal, left_ns: u64) -> bool {
-        let age_ns = self.session.clock.read_ns(libc::CLOCK_MONOTONIC).unwrap_or(0).saturating_sub(signal.taken_ns);
-        !self.log.is_replayed() && age_ns > monotonic_ns() - left_ns + LONG_BEFORE_NS
     }
 }
 

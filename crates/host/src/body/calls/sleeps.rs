@@ -35,7 +35,7 @@ impl Sleep {
     }
 }
 
-pub(super) fn is_sleep(nr: u64) -> bool {
+fn is_sleep(nr: u64) -> bool {
     matches!(nr as i64, libc::SYS_nanosleep | libc::SYS_clock_nanosleep)
 }
 
