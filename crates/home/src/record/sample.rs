@@ -37,6 +37,8 @@ impl Record {
                 runnable: report.runnable,
                 io_calls,
                 io_bytes,
+                local_calls: report.usage.local_calls,
+                local_reads: report.usage.cached_reads,
                 trips: self.calls().by_deputy,
                 served: time(report.served_ns),
                 waited: time(report.waited_ns),

@@ -169,6 +169,7 @@ impl Meter {
         let seconds = sample.io_calls.saturating_sub(before.io_calls) as f32 * CALL_SECONDS
             + sample.io_bytes.saturating_sub(before.io_bytes) as f32 / LINK_BYTES_PER_SECOND
             + std::mem::take(&mut self.forks_in_window) as f32 * FORK_SECONDS;
+        let seconds = seconds.max(seconds_in_local_reads(&before, &sample));
         (self.cost_of_calls, self.are_calls_measured, self.window) = (seconds / cpu.as_secs_f32(), true, sample);
     }
 
@@ -240,4 +241,13 @@ impl Meter {
         let added_bytes = resident_bytes.saturating_sub(self.inherited_bytes.unwrap_or(resident_bytes));
         added_bytes.max(faults.saturating_mul(PAGE_BYTES).min(resident_bytes))
     }
+}
+
+/// What a guest's reads have taken its runner, and the guest itself in the kernel. On a slow machine that is several times the estimate.
+fn seconds_in_local_reads(before: &Sample, now: &Sample) -> f32 {
+    let served = now.served.saturating_sub(before.served);
+    let in_calls = served + now.system.saturating_sub(before.system).min(served);
+    let calls = now.local_calls.saturating_sub(before.local_calls);
+    let reads = now.local_reads.saturating_sub(before.local_reads).min(calls);
+    in_calls.as_secs_f32() * reads as f32 / calls.max(1) as f32
 }

@@ -17,6 +17,9 @@ pub struct Sample {
     /// The reads and writes that home has made, or would have to make, and their bytes.
     pub io_calls: u64,
     pub io_bytes: u64,
+    /// The calls that its hosts have answered, and the reads among them.
+    pub local_calls: u64,
+    pub local_reads: u64,
     /// At home: its reads, and the resident part of the files that it maps.
     pub reads: u64,
     pub library_bytes: u64,
