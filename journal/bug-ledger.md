@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 251 | 77 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 273 | 99 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -143,16 +143,22 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [cpu-limit-stays-away](bugs/cpu-limit-awaited-twice.md) | open | `tests/programs/regressions/cpu-limit-stays-away.c` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
 | [cpus-upset-pytorch](bugs/cpus-upset-pytorch.md) | mended | `tests/cases/cpus-upset-pytorch` |
+| [ctrl-c-becomes-broken-pipe](bugs/ctrl-c-becomes-broken-pipe.md) | mended | `tests/cases/ctrl-c-becomes-broken-pipe` |
+| [ctrl-c-ends-make-late](bugs/ctrl-c-ends-make-late.md) | open | `tests/cases/ctrl-c-ends-make-late` |
 | [ctrl-c-kills-helper](bugs/inherited-signal-kills-helper.md) | open | `tests/cases/ctrl-c-kills-helper` |
+| [ctrl-c-misses-redirected-command](bugs/ctrl-c-misses-redirected-command.md) | mended | `tests/cases/ctrl-c-misses-redirected-command` |
 | [ctrl-c-misses-shells-child](bugs/ctrl-c-misses-shells-child.md) | mended | `tests/cases/ctrl-c-misses-shells-child` |
 | [data-replaced-on-server](bugs/library-replaced-on-server.md) | open | `tests/cases/data-replaced-on-server` |
 | [data-unspread-without-bpf](bugs/unspread-without-bpf.md) | open | `tests/cases/data-unspread-without-bpf` |
 | [deleted-input-closed-soon](bugs/deleted-input-lingers.md) | mended | `tests/cases/deleted-input-closed-soon` |
 | [deleted-input-lingers](bugs/deleted-input-lingers.md) | open | `tests/cases/deleted-input-lingers` |
+| [directed-job-stays-off](bugs/directed-job-stays-off.md) | open | `tests/cases/directed-job-stays-off` |
 | [doctor-misses-answer-ports](bugs/doctor-misses-answer-ports.md) | mended | `tests/cases/doctor-misses-answer-ports` |
 | [doctor-passes-wrong-settings](bugs/doctor-passes-wrong-settings.md) | mended | `tests/cases/doctor-passes-wrong-settings` |
+| [doctor-unseats-first-machine](bugs/doctor-unseats-first-machine.md) | mended | `tests/cases/doctor-unseats-first-machine` |
 | [doctor-waits-for-daemon](bugs/doctor-waits-for-daemon.md) | mended | `tests/cases/doctor-waits-for-daemon` |
 | [drain-beside-cut](bugs/drain-beside-cut.md) | mended | `tests/cases/drain-beside-cut` |
+| [drain-keeps-directed-job](bugs/drain-keeps-directed-job.md) | open | `tests/cases/drain-keeps-directed-job` |
 | [drain-kills-large-child](bugs/drain-kills-large-child.md) | mended | `tests/cases/drain-kills-large-child` |
 | [dropped-arguments-return](bugs/dropped-arguments-return.md) | mended | `tests/programs/regressions/dropped-arguments-return.c` |
 | [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
@@ -182,29 +188,40 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [growth-beside-hung-daemon](bugs/growth-beside-hung-daemon.md) | mended | `tests/cases/growth-beside-hung-daemon` |
 | [growth-without-daemon](bugs/growth-without-daemon.md) | mended | `tests/cases/growth-without-daemon` |
 | [guests-allocate](bugs/filled-inside-call.md) | mended | `tests/cases/guests-allocate` |
+| [guests-hidden-after-upgrade](bugs/guests-hidden-after-upgrade.md) | open | `tests/cases/guests-hidden-after-upgrade` |
+| [handler-cuts-device-read](bugs/handler-cuts-device-read.md) | mended | `tests/programs/regressions/handler-cuts-device-read.c` |
 | [handler-fails-ready-calls](bugs/handler-fails-ready-calls.md) | mended | `tests/cases/handler-fails-ready-calls` |
-| [harmless-filter-pins](bugs/harmless-filter-pins.md) | open | `tests/cases/harmless-filter-pins` |
+| [handler-keeps-target](bugs/ctrl-c-misses-redirected-command.md) | open | `tests/cases/handler-keeps-target` |
+| [harmless-filter-pins](bugs/harmless-filter-pins.md) | mended | `tests/cases/harmless-filter-pins` |
 | [heir-reads-commands](bugs/heir-reads-commands.md) | mended | `tests/cases/heir-reads-commands` |
 | [held-dies-of-real-time](bugs/held-dies-of-real-time.md) | mended | `tests/cases/held-dies-of-real-time` |
 | [held-ignorer-terminated](bugs/held-ignorer-terminated.md) | mended | `tests/cases/held-ignorer-terminated` |
+| [held-reads-later-input](bugs/held-reads-later-input.md) | open | `tests/cases/held-reads-later-input` |
 | [held-takes-other-code](bugs/held-takes-other-code.md) | mended | `tests/cases/held-takes-other-code` |
 | [holders-without-daemon](bugs/holders-without-daemon.md) | mended | `tests/cases/holders-without-daemon` |
+| [hung-folder-stops-node](bugs/hung-folder-stops-node.md) | mended | `tests/cases/hung-folder-stops-node` |
+| [hung-lookup-stops-node](bugs/hung-lookup-stops-node.md) | open | `tests/cases/hung-lookup-stops-node` |
 | [ignored-outlives-exec](bugs/ignored-outlives-exec.md) | mended | `tests/programs/regressions/ignored-outlives-exec.c` |
 | [ignored-twin-dropped](bugs/ignored-twin-dropped.md) | open | `tests/programs/regressions/ignored-twin-dropped.c` |
 | [inherited-signal-kills-helper](bugs/inherited-signal-kills-helper.md) | mended | `tests/cases/inherited-signal-kills-helper` |
 | [input-beside-lease](bugs/closed-input-not-replayed.md) | mended | `tests/cases/input-beside-lease` |
 | [interrupted-direct-read](bugs/interrupted-direct-read.md) | mended | named in its file |
+| [interrupted-make-keeps-targets](bugs/interrupted-make-keeps-targets.md) | mended | `tests/cases/interrupted-make-keeps-targets` |
 | [join-loses-answer](bugs/join-loses-answer.md) | mended | `tests/cases/join-loses-answer` |
 | [kill-after-upgrade](bugs/kill-after-upgrade.md) | mended | `tests/cases/kill-after-upgrade` |
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
+| [kill-misses-shells-command](bugs/kill-misses-shells-command.md) | open | `tests/cases/kill-misses-shells-command` |
+| [killed-in-return-takes-input](bugs/killed-in-return-takes-input.md) | open | `tests/cases/killed-in-return-takes-input` |
 | [large-guest-allocates](bugs/filled-inside-call.md) | mended | `tests/cases/large-guest-allocates` |
 | [large-private-map-kills](bugs/large-private-map-kills.md) | open | `tests/cases/large-private-map-kills` |
+| [large-waiter-recalled](bugs/waiter-killed-at-home.md) | open | `tests/cases/large-waiter-recalled` |
 | [large-write-fills-home](bugs/large-write-fills-home.md) | mended | `tests/cases/large-write-fills-home` |
 | [larger-guests-allocate](bugs/filled-inside-call.md) | open | `tests/cases/larger-guests-allocate` |
 | [late-child-survives](bugs/late-child-survives.md) | mended | `tests/cases/late-child-survives` |
 | [late-growers-fill-home](bugs/late-growers-fill-home.md) | mended | `tests/cases/late-growers-fill-home` |
 | [late-signal-cuts-sleep](bugs/late-signal-cuts-sleep.md) | open | `tests/cases/late-signal-cuts-sleep` |
+| [late-signal-slept-through](bugs/late-signal-slept-through.md) | mended | `tests/cases/late-signal-slept-through` |
 | [later-queued-signal-wins](bugs/later-signal-wins.md) | open | `tests/programs/regressions/later-queued-signal-wins.c` |
 | [later-signal-wins](bugs/later-signal-wins.md) | mended | `tests/cases/later-signal-wins` |
 | [layout-ignored-away](bugs/layout-ignored-away.md) | mended | `tests/programs/regressions/layout-ignored-away.c` |
@@ -212,9 +229,11 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [library-replaced-on-server](bugs/library-replaced-on-server.md) | mended | `tests/cases/library-replaced-on-server` |
 | [link-awaits-top-link](bugs/link-awaits-top-link.md) | mended | `tests/cases/link-awaits-top-link` |
 | [link-in-renamed-folder](bugs/confined-link-lock.md) | open | `tests/cases/link-in-renamed-folder` |
+| [linked-upgrade-ignored](bugs/linked-upgrade-ignored.md) | mended | `tests/cases/linked-upgrade-ignored` |
 | [locked-folder-still-read](bugs/locked-folder-still-read.md) | mended | `tests/cases/locked-folder-still-read` |
 | [locked-memory-kills](bugs/locked-memory-kills.md) | mended | `tests/cases/locked-memory-kills` |
 | [locked-zeros-not-resident](bugs/locked-zeros-not-resident.md) | mended | `tests/cases/locked-zeros-not-resident` |
+| [logging-worker-dies-unready](bugs/logging-worker-dies-unready.md) | open | `tests/cases/logging-worker-dies-unready` |
 | [long-losses-forgotten](bugs/long-losses-forgotten.md) | mended | `tests/cases/long-losses-forgotten` |
 | [long-socket-hosts-nothing](bugs/long-socket-hosts-nothing.md) | mended | `tests/cases/long-socket-hosts-nothing` |
 | [loss-between-daemons](bugs/loss-untold-after-upgrade.md) | mended | `tests/cases/loss-between-daemons` |
@@ -264,8 +283,12 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [noexec-map-kills](bugs/noexec-map-kills.md) | mended | `tests/cases/noexec-map-kills` |
 | [numexpr-thread-count-ignored](bugs/own-thread-count-ignored.md) | open | `tests/cases/numexpr-thread-count-ignored` |
 | [old-address-taken](bugs/old-address-taken.md) | mended | `tests/cases/old-address-taken` |
+| [old-daemon-keeps-names](bugs/old-daemon-keeps-names.md) | mended | `tests/cases/old-daemon-keeps-names` |
+| [old-names-after-refounding](bugs/old-names-after-refounding.md) | mended | `tests/cases/old-names-after-refounding` |
+| [old-roster-keeps-names](bugs/old-roster-keeps-names.md) | open | `tests/cases/old-roster-keeps-names` |
 | [one-use-handler-at-image](bugs/one-use-handler-at-image.md) | mended | `tests/cases/one-use-handler-at-image` |
 | [outgrown-part-without-daemon](bugs/growth-without-daemon.md) | open | `tests/cases/outgrown-part-without-daemon` |
+| [own-groups-miss-interrupt](bugs/own-groups-miss-interrupt.md) | open | `tests/cases/own-groups-miss-interrupt` |
 | [own-sigio-late](bugs/own-sigio-late.md) | mended | `tests/cases/own-sigio-late` |
 | [owner-without-daemon](bugs/owner-without-daemon.md) | mended | `tests/cases/owner-without-daemon` |
 | [paused-guest-gets-no-image](bugs/paused-guest-gets-no-image.md) | mended | `tests/cases/paused-guest-gets-no-image` |
@@ -279,6 +302,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [preload-lost-in-upgrade](bugs/preload-lost-in-upgrade.md) | mended | none; checked by hand |
 | [protection-in-return](bugs/protection-in-return.md) | mended | `tests/cases/protection-in-return` |
 | [purge-beside-mounted-cache](bugs/purge-beside-mounted-cache.md) | mended | `tests/cases/purge-beside-mounted-cache` |
+| [purge-leaves-named-folders](bugs/purge-leaves-named-folders.md) | open | `tests/cases/purge-leaves-named-folders` |
 | [queued-signal-kills-child](bugs/late-child-survives.md) | open | `tests/programs/regressions/queued-signal-kills-child.c` |
 | [quick-owner-without-daemon](bugs/owner-without-daemon.md) | open | `tests/cases/quick-owner-without-daemon` |
 | [random-threads-differ](bugs/random-threads-differ.md) | open | none |
@@ -286,12 +310,14 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
 | [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
 | [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
+| [reader-stays-on-slow-host](bugs/reader-stays-on-slow-host.md) | mended | `tests/suite/placement/spreading.rs` |
 | [reading-pool-stays-home](bugs/reading-pool-stays-home.md) | mended | `tests/cases/reading-pool-stays-home` |
 | [real-time-kill-after-upgrade](bugs/kill-after-upgrade.md) | open | `tests/cases/real-time-kill-after-upgrade` |
 | [recalled-at-queue](bugs/stand-in-at-new-pipe.md) | open | `tests/cases/recalled-at-queue` |
 | [recovery-after-upgrade](bugs/recovery-after-upgrade.md) | mended | `tests/cases/recovery-after-upgrade` |
 | [recovery-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | open | `tests/cases/recovery-undoes-requeue` |
 | [refused-lock-waits](bugs/refused-lock-waits.md) | mended | `tests/cases/refused-lock-waits` |
+| [refused-socket-hides-daemon](bugs/refused-socket-hides-daemon.md) | mended | `tests/cases/refused-socket-hides-daemon` |
 | [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
 | [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
 | [reload-loses-metrics](bugs/reload-loses-metrics.md) | mended | `tests/cases/reload-loses-metrics` |
@@ -330,13 +356,17 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-beside-growing-log](bugs/rewound-beside-growing-log.md) | open | `tests/cases/rewound-beside-growing-log` |
 | [rewound-beside-opener](bugs/rewound-beside-opener.md) | open | `tests/cases/rewound-beside-opener` |
 | [rewound-cached-miss](bugs/rewound-cached-miss.md) | mended | `tests/cases/rewound-cached-miss` |
+| [rewound-dirty-page](bugs/rewound-dirty-page.md) | open | `tests/cases/rewound-dirty-page` |
 | [rewound-earlier-holder](bugs/rewound-earlier-holder.md) | open | `tests/cases/rewound-earlier-holder` |
 | [rewound-file-appears](bugs/rewound-file-appears.md) | mended | `tests/cases/rewound-file-appears` |
 | [rewound-folder-times](bugs/rewound-folder-times.md) | open | `tests/cases/rewound-folder-times` |
 | [rewound-in-wait](bugs/rewound-in-wait.md) | open | `tests/cases/rewound-in-wait` |
+| [rewound-later-holder](bugs/rewound-later-holder.md) | mended | `tests/cases/rewound-later-holder` |
 | [rewound-later-length](bugs/rewound-later-length.md) | mended | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |
+| [rewound-miss-taken-back](bugs/rewound-miss-taken-back.md) | open | `tests/cases/rewound-miss-taken-back` |
 | [rewound-miss-unowed](bugs/rewound-miss-unowed.md) | open | `tests/cases/rewound-miss-unowed` |
+| [rewound-opener-at-home](bugs/rewound-opener-at-home.md) | open | `tests/cases/rewound-opener-at-home` |
 | [rewound-other-answer](bugs/rewound-other-answer.md) | mended | `tests/cases/rewound-other-answer` |
 | [rewound-other-library](bugs/rewound-other-library.md) | mended | `tests/cases/rewound-other-library` |
 | [rewound-other-link](bugs/rewound-other-link.md) | mended | `tests/cases/rewound-other-link` |
@@ -345,8 +375,10 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-other-status](bugs/rewound-other-status.md) | mended | `tests/cases/rewound-other-status` |
 | [rewound-other-store](bugs/rewound-other-store.md) | mended | `tests/cases/rewound-other-store` |
 | [rewound-own-chmod](bugs/rewound-own-chmod.md) | mended | `tests/cases/rewound-own-chmod` |
+| [rewound-own-open](bugs/rewound-own-open.md) | open | `tests/cases/rewound-own-open` |
 | [rewound-own-rename](bugs/rewound-own-rename.md) | mended | `tests/cases/rewound-own-rename` |
 | [rewound-own-tmpfile](bugs/rewound-own-tmpfile.md) | mended | `tests/cases/rewound-own-tmpfile` |
+| [rewound-own-utime](bugs/rewound-own-utime.md) | mended | `tests/cases/rewound-own-utime` |
 | [rewound-own-write](bugs/rewound-own-write.md) | mended | `tests/cases/rewound-own-write` |
 | [rewound-read-again](bugs/rewound-read-again.md) | mended | `tests/cases/rewound-read-again` |
 | [rewound-renamed-status](bugs/rewound-renamed-status.md) | mended | `tests/cases/rewound-renamed-status` |
@@ -354,7 +386,9 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-shared-output](bugs/rewound-shared-output.md) | mended | `tests/cases/rewound-shared-output` |
 | [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
 | [rewound-stored-file-written](bugs/rewound-stored-file-written.md) | open | `tests/cases/rewound-stored-file-written` |
+| [rewound-utime-hides-swap](bugs/rewound-utime-hides-swap.md) | open | `tests/cases/rewound-utime-hides-swap` |
 | [rewound-wait-opens-once](bugs/rewound-wait-opens-once.md) | open | `tests/cases/rewound-wait-opens-once` |
+| [rewound-wait-two-flags](bugs/rewound-wait-two-flags.md) | mended | `tests/cases/rewound-wait-two-flags` |
 | [second-kill-crawls](bugs/second-kill-crawls.md) | open | `tests/cases/second-kill-crawls` |
 | [second-pool-out-of-step](bugs/second-pool-out-of-step.md) | mended | `tests/cases/second-pool-out-of-step` |
 | [service-filter-kills-run](bugs/service-filter-kills-run.md) | mended | `tests/cases/service-filter-kills-run` |
@@ -383,8 +417,12 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [signal-overtakes-waits](bugs/signal-slips-before-poll.md) | mended | `tests/cases/signal-overtakes-waits` |
 | [signal-slips-before-futex](bugs/signal-slips-before-poll.md) | open | `tests/cases/signal-slips-before-futex` |
 | [signal-slips-before-poll](bugs/signal-slips-before-poll.md) | mended | `tests/cases/signal-slips-before-poll` |
+| [signal-slips-before-write](bugs/signal-slips-before-write.md) | open | `tests/programs/regressions/signal-slips-before-write.c` |
+| [sigterm-kills-helper](bugs/sigterm-kills-helper.md) | mended | `tests/cases/sigterm-kills-helper` |
+| [silent-names-stall-reload](bugs/silent-names-stall-reload.md) | mended | `tests/cases/silent-names-stall-reload` |
 | [site-read-only-wins](bugs/site-read-only-wins.md) | mended | `tests/cases/site-read-only-wins` |
 | [snapshot-revives-token](bugs/restore-revives-token.md) | open | `tests/cases/snapshot-revives-token` |
+| [socket-setting-stops-node](bugs/socket-setting-stops-node.md) | mended | `tests/cases/socket-setting-stops-node` |
 | [sparse-map-fills-tmpfs](bugs/sparse-map-fills-tmpfs.md) | mended | `tests/cases/sparse-map-fills-tmpfs` |
 | [sparse-map-takes-room](bugs/sparse-map-fills-tmpfs.md) | open | `tests/cases/sparse-map-takes-room` |
 | [stack-advice-stays](bugs/advice-in-return.md) | mended | `tests/programs/regressions/stack-advice-stays.c` |
@@ -393,6 +431,8 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [stand-in-in-shutdown](bugs/stand-in-at-new-pipe.md) | mended | `tests/cases/stand-in-in-shutdown` |
 | [stand-in-lacks-descriptors](bugs/stand-in-lacks-descriptors.md) | mended | `tests/cases/stand-in-lacks-descriptors` |
 | [stand-in-outlives-reader](bugs/stand-in-outlives-reader.md) | mended | `tests/cases/stand-in-outlives-reader` |
+| [standing-call-loses-holder](bugs/standing-call-loses-holder.md) | open | `tests/cases/standing-call-loses-holder` |
+| [standing-call-loses-work](bugs/standing-call-loses-work.md) | open | `tests/cases/standing-call-loses-work` |
 | [standing-call-unrewound](bugs/standing-call-unrewound.md) | mended | `tests/cases/standing-call-unrewound` |
 | [stays-on-disk-without-daemon](bugs/stays-on-disk-without-daemon.md) | mended | `tests/cases/stays-on-disk-without-daemon` |
 | [stop-timer-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | mended | `tests/cases/stop-timer-undoes-requeue` |
@@ -403,6 +443,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [too-many-threads-stall](bugs/too-many-threads-stall.md) | mended | `tests/cases/too-many-threads-stall` |
 | [topology-not-copied](bugs/topology-not-copied.md) | mended | `tests/cases/topology-not-copied` |
 | [turns-leave-too-little](bugs/late-growers-fill-home.md) | open | `tests/cases/turns-leave-too-little` |
+| [umask-shuts-out-users](bugs/umask-shuts-out-users.md) | mended | `tests/cases/umask-shuts-out-users` |
 | [unawaited-outage-waits](bugs/unawaited-outage-waits.md) | mended | `tests/cases/unawaited-outage-waits` |
 | [unfinished-on-full-disk](bugs/unfinished-on-full-disk.md) | mended | `tests/cases/unfinished-on-full-disk` |
 | [units-ignore-socket](bugs/units-ignore-socket.md) | mended | `tests/cases/units-ignore-socket` |
@@ -412,6 +453,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [unprotect-goes-home-in-log](bugs/unprotect-goes-home.md) | open | `tests/cases/unprotect-goes-home-in-log` |
 | [unreachable-relay](bugs/unreachable-relay.md) | mended | `tests/cases/unreachable-relay` |
 | [unrewound-same-input](bugs/unrewound-same-input.md) | mended | `tests/cases/unrewound-same-input` |
+| [unshare-filter-pins](bugs/harmless-filter-pins.md) | open | `tests/cases/unshare-filter-pins` |
 | [unshared-table-reads-other-file](bugs/unshared-table-reads-other-file.md) | mended | `tests/programs/regressions/unshared-table-reads-other-file.c` |
 | [unspread-without-bpf](bugs/unspread-without-bpf.md) | mended | `tests/cases/unspread-without-bpf` |
 | [users-limits-overlap](bugs/users-limits-overlap.md) | mended | named in its file |
@@ -420,8 +462,10 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [vfork-first-outlives-term](bugs/vfork-first-outlives-term.md) | open | `tests/cases/vfork-first-outlives-term` |
 | [vfork-outruns-cpu-limit](bugs/vfork-outruns-cpu-limit.md) | mended | `tests/cases/vfork-outruns-cpu-limit` |
 | [vfork-parent-outlives-term](bugs/vfork-parent-outlives-term.md) | mended | `tests/cases/vfork-parent-outlives-term` |
+| [wait-fails-at-upgrade](bugs/wait-fails-at-upgrade.md) | mended | `tests/cases/wait-fails-at-upgrade` |
 | [waiter-at-filter-stop](bugs/waiter-at-filter-stop.md) | mended | `tests/programs/regressions/waiter-at-filter-stop.c` |
-| [waiter-killed-at-home](bugs/waiter-killed-at-home.md) | open | `tests/cases/waiter-killed-at-home` |
+| [waiter-killed-at-home](bugs/waiter-killed-at-home.md) | mended | `tests/cases/waiter-killed-at-home` |
+| [waiter-killed-for-neighbour](bugs/waiter-killed-for-neighbour.md) | open | `tests/cases/waiter-killed-for-neighbour` |
 | [waiter-scope-unseen](bugs/waiter-scope-unseen.md) | mended | none |
 | [waiting-thread-gets-no-image](bugs/waiting-thread-gets-no-image.md) | mended | `tests/cases/waiting-thread-gets-no-image` |
 | [waiting-thread-pins](bugs/waiting-thread-pins.md) | open | `tests/cases/waiting-thread-pins` |

@@ -171,13 +171,16 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [crashed-home-leaves-bodies](crashed-home-leaves-bodies.md) | A crashed home's frozen bodies stay on hosts for 16 hours |
 | [crossed-failed-frame](crossed-failed-frame.md) | The SIGSEGV for a frame without room was lost |
 | [crowded-arrival](crowded-arrival.md) | A guest was killed on its host while a sibling arrived |
+| [ctrl-c-becomes-broken-pipe](ctrl-c-becomes-broken-pipe.md) | A script goes on after Ctrl-C, since its worker died of SIGPIPE |
 | [ctrl-c-behind-semaphore](ctrl-c-behind-semaphore.md) | A Ctrl-C can be overtaken by a post to a named semaphore |
 | [ctrl-c-behind-store](ctrl-c-behind-store.md) | A delayed SIGINT was overtaken by its sender's later stores |
 | [ctrl-c-beside-lock](ctrl-c-beside-lock.md) | A Ctrl-C can be overtaken by a store, in a process that uses named semaphores |
 | [ctrl-c-busy-lock](ctrl-c-busy-lock.md) | Ctrl-C finds a worker at a lock that it uses without a pause |
+| [ctrl-c-ends-make-late](ctrl-c-ends-make-late.md) | Ctrl-C takes 11 s to end make |
 | [ctrl-c-hangs-pool](ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
 | [ctrl-c-lost](ctrl-c-lost.md) | Held Python workers did not hear Ctrl-C |
 | [ctrl-c-miscounted](ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
+| [ctrl-c-misses-redirected-command](ctrl-c-misses-redirected-command.md) | Ctrl-C misses a command whose output is redirected |
 | [ctrl-c-misses-shells-child](ctrl-c-misses-shells-child.md) | Ctrl-C missed the commands of held shells |
 | [ctrl-c-overtaken](ctrl-c-overtaken.md) | A delayed SIGINT was overtaken by its sender's later writes |
 | [ctrl-c-under-lock](ctrl-c-under-lock.md) | Ctrl-C came with an access under a lock, which then stayed taken |
@@ -189,10 +192,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [deleted-scratch](deleted-scratch.md) | The keeper held every mapped file until the job ended |
 | [deputy-shows-sockets](deputy-shows-sockets.md) | Two sockets show in the deputy for a moment |
 | [direct-read-tail](direct-read-tail.md) | A direct read at a file's end does not fill the rest of its last block |
+| [directed-job-stays-off](directed-job-stays-off.md) | A job with `--on` does not return after a suspend |
 | [doctor-misses-answer-ports](doctor-misses-answer-ports.md) | The doctor misses a firewall on ports 288 to 307 |
 | [doctor-passes-wrong-settings](doctor-passes-wrong-settings.md) | The doctor passes settings with which no daemon can start |
+| [doctor-unseats-first-machine](doctor-unseats-first-machine.md) | The doctor tells the first machine to remove its certificate |
 | [doctor-waits-for-daemon](doctor-waits-for-daemon.md) | The doctor hangs with the daemon |
 | [drain-beside-cut](drain-beside-cut.md) | A cut between two hosts keeps a drained guest frozen |
+| [drain-keeps-directed-job](drain-keeps-directed-job.md) | A drain does not move a job with `--on` |
 | [drain-kills-large-child](drain-kills-large-child.md) | A drain sends a fork home, where the child is killed |
 | [drained-keeps-images](drained-keeps-images.md) | A drained host kept getting images |
 | [drained-terminal](drained-terminal.md) | An ignored signal made `tcdrain` fail |
@@ -258,8 +264,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [growth-without-daemon](growth-without-daemon.md) | A guest that grew on a host without a daemon was sent home and killed |
 | [guarded-signal-stack](guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](guests-arguments.md) | A host's users could read guests' command lines |
+| [guests-hidden-after-upgrade](guests-hidden-after-upgrade.md) | A host shows no guests after a restart into another protocol |
 | [half-stored](half-stored.md) | Half of a store that faulted reached a shared file |
 | [handler-after-ignored](handler-after-ignored.md) | An ignored signal can reach a handler that is set just after it was sent |
+| [handler-cuts-device-read](handler-cuts-device-read.md) | A handler cuts a guest's reads of a device short |
 | [handler-fails-ready-calls](handler-fails-ready-calls.md) | A handler fails a guest's writes to a terminal |
 | [handler-in-vdso](handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
 | [harmless-filter-pins](harmless-filter-pins.md) | A filter that no ordinary move touches keeps a job at home |
@@ -273,6 +281,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [held-ignorer-terminated](held-ignorer-terminated.md) | Held children die of a SIGTERM that they would have ignored |
 | [held-outruns-kill](held-outruns-kill.md) | A held process with threads outran a fatal signal |
 | [held-parent-set-up](held-parent-set-up.md) | A test of held parents waited in vain for parents to be held |
+| [held-reads-later-input](held-reads-later-input.md) | A held process reads the next one's input |
 | [held-sleeper-dies](held-sleeper-dies.md) | A held process died of a signal that came seconds after its birth |
 | [held-state-lock](held-state-lock.md) | Any user could keep the daemon from starting |
 | [held-takes-other-code](held-takes-other-code.md) | A held process takes a kill as SI_QUEUE |
@@ -285,9 +294,11 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [hung-disk-loss](hung-disk-loss.md) | A loss during a read from a stalled disk was SIGKILL |
 | [hung-disk-signal](hung-disk-signal.md) | A fatal signal waited for a hung local disk |
 | [hung-first-process](hung-first-process.md) | A job's first process gets the wrong status if it is killed while a file server hangs |
+| [hung-folder-stops-node](hung-folder-stops-node.md) | A hung server behind `read_only` stops revocations and the daemon |
 | [hung-identity](hung-identity.md) | A stall of a host's `/etc/roam` cost its guests their lives |
 | [hung-identity-at-home](hung-identity-at-home.md) | A stall of home's `/etc/roam` froze its jobs |
 | [hung-identity-at-start](hung-identity-at-start.md) | A hung disk under /etc/roam let no job begin |
+| [hung-lookup-stops-node](hung-lookup-stops-node.md) | A thread that looks at a hung folder keeps its process from exiting |
 | [hung-server-job](hung-server-job.md) | One process that waited for a hung server stalled its whole job |
 | [hung-server-loss](hung-server-loss.md) | A lost process hung for as long as a file server did |
 | [hung-server-return](hung-server-return.md) | A return home waits for a hung file server |
@@ -304,6 +315,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [image-on-drained-holder](image-on-drained-holder.md) | No replay began while the holders of its image were drained |
 | [inherited-signal-kills-helper](inherited-signal-kills-helper.md) | An inherited signal kills a script's first command |
 | [interrupted-direct-read](interrupted-direct-read.md) | A read that a FUSE server gave up came back short |
+| [interrupted-make-keeps-targets](interrupted-make-keeps-targets.md) | An interrupted make keeps unfinished targets |
 | [interrupted-mkdir](interrupted-mkdir.md) | An ignored signal told a FUSE server to give up a call on a path |
 | [interrupted-sync](interrupted-sync.md) | An ignored signal made a FUSE server give an `fsync` up |
 | [interruptible-among-threads](interruptible-among-threads.md) | A FUSE server gave a close up, though its caller had the ignored signals blocked |
@@ -326,6 +338,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [kill-behind-stop](kill-behind-stop.md) | `roam kill` leaves a job stopped if its stop was still under way |
 | [kill-hits-later-child](kill-hits-later-child.md) | `roam kill` signals children that are born seconds later |
 | [kill-misses-child](kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
+| [kill-misses-shells-command](kill-misses-shells-command.md) | `roam kill` leaves held scripts to run their commands |
 | [kill-processes-source](kill-processes-source.md) | In the fault matrix, processes went on whose bodies had been killed |
 | [killed-at-signal-limit](killed-at-signal-limit.md) | A real-time signal ended a threaded process wrongly at `RLIMIT_SIGPENDING` |
 | [killed-but-renames](killed-but-renames.md) | A threaded process that was killed from outside its job could still change files |
@@ -333,6 +346,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [killed-but-succeeds](killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
 | [killed-but-writes](killed-but-writes.md) | A threaded process that was killed from outside its job could still write |
 | [killed-in-fork](killed-in-fork.md) | A child was killed with a parent that was making it |
+| [killed-in-return-takes-input](killed-in-return-takes-input.md) | A process that is killed during its return still takes input |
 | [killed-zombie-time](killed-zombie-time.md) | The first thread of a zombie that was killed away lacked its CPU time |
 | [knock-elsewhere](knock-elsewhere.md) | A member could have a host knock at other addresses |
 | [label-size](label-size.md) | Asking one security module for a label's size failed away |
@@ -351,6 +365,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [late-sample-kills](late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [late-signal-cuts-sleep](late-signal-cuts-sleep.md) | A delayed signal ends a sleep that began long after it was sent |
+| [late-signal-slept-through](late-signal-slept-through.md) | Python sleeps through a signal that an outage has delayed |
 | [late-unblocked-signal](late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
 | [later-signal-wins](later-signal-wins.md) | A signal that closely followed a fatal one took its place |
 | [layout-ignored-away](layout-ignored-away.md) | A guest's addresses are random under `setarch -R` |
@@ -366,11 +381,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [limited-from-shell](limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
 | [lingering-socket](lingering-socket.md) | A socket that lingered stalled its whole job |
 | [link-awaits-top-link](link-awaits-top-link.md) | A confined job's link leads out once its user has made the link that it names |
+| [linked-upgrade-ignored](linked-upgrade-ignored.md) | An upgrade by a symbolic link is ignored |
 | [loan-sets-atime](loan-sets-atime.md) | A loan set the time of last access |
 | [locked-folder-still-read](locked-folder-still-read.md) | A file that a guest has read and closed stays readable after its encrypted folder is locked |
 | [locked-memory-kills](locked-memory-kills.md) | Locked memory above its limit could not come home |
 | [locked-zeros-not-resident](locked-zeros-not-resident.md) | Locked pages of zeros are not resident after a move |
 | [log-unwritten](log-unwritten.md) | A job was not told that its logs could not be written |
+| [logging-worker-dies-unready](logging-worker-dies-unready.md) | A worker that opens a log dies before its handler |
 | [long-job-status](long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
 | [long-losses-forgotten](long-losses-forgotten.md) | Losses with long commands dropped out of the list |
 | [long-options](long-options.md) | Very long options hung `roam run`, or left files behind |
@@ -452,7 +469,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [numa-policy-lost](numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
 | [old-address-taken](old-address-taken.md) | A guest is lost if another machine gets its node's old address |
 | [old-bytes-in-cut](old-bytes-in-cut.md) | A guest that nobody tells of a change reads old bytes |
+| [old-daemon-keeps-names](old-daemon-keeps-names.md) | The old cluster's daemon writes its members back after `roam join` |
+| [old-names-after-refounding](old-names-after-refounding.md) | A new cluster inherits the names of the old one |
 | [old-position-shown](old-position-shown.md) | `lsof` showed an old position for as long as a guest made no call home |
+| [old-roster-keeps-names](old-roster-keeps-names.md) | A roster of an earlier version passes its names to a new cluster |
 | [one-use-handler-at-image](one-use-handler-at-image.md) | A handler for one use killed its process at an image |
 | [one-use-handler-in-outage](one-use-handler-in-outage.md) | A handler for one use killed a process that could not run |
 | [ordered-return-kills](ordered-return-kills.md) | `roam move PID home` overfilled home |
@@ -464,6 +484,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [overflow-hangs](overflow-hangs.md) | A process that overflowed its stack never ended |
 | [overflowed-stack](overflowed-stack.md) | A SIGSEGV handler without room was started again and again |
 | [own-cpu-refused](own-cpu-refused.md) | Under a small `--cpus`, binding to the CPU that `sched_getcpu` names can fail |
+| [own-groups-miss-interrupt](own-groups-miss-interrupt.md) | Ctrl-C does not end ninja |
 | [own-job-kills-guest](own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
 | [own-reads-uncounted](own-reads-uncounted.md) | `/proc/self/io` lacked a guest's latest reads |
 | [own-sigio-late](own-sigio-late.md) | A write returned before the SIGIO that it had raised |
@@ -499,6 +520,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [profile-wrong-thread](profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [protection-in-return](protection-in-return.md) | A protection that is given back during a return gives EFAULT |
 | [purge-beside-mounted-cache](purge-beside-mounted-cache.md) | A purge fails if the cache is a mount point, and leaves the node's key |
+| [purge-leaves-named-folders](purge-leaves-named-folders.md) | A purge leaves the folders that the settings name |
 | [queued-in-crowd](queued-in-crowd.md) | Queued signals back up on crowded nodes |
 | [quit-in-outage](quit-in-outage.md) | SIGQUIT did not end a process during an outage |
 | [racing-replay-gives-up](racing-replay-gives-up.md) | A hopeless replay of racing threads took minutes to end |
@@ -513,6 +535,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [read-over-own-vectors](read-over-own-vectors.md) | A `readv` over its own vectors went wrong |
 | [read-past-count](read-past-count.md) | A read changed its buffer past its count |
 | [read-past-mapped-end](read-past-mapped-end.md) | A read into a mapping that reaches past its file loses bytes |
+| [reader-stays-on-slow-host](reader-stays-on-slow-host.md) | A guest that only read a lent file never came home on a slower machine |
 | [reading-pool-stays-home](reading-pool-stays-home.md) | A pool whose tasks read files stays at home for 25 s |
 | [recalled-grower](recalled-grower.md) | A parent that had just grown was frozen for its whole return |
 | [recalled-large-writer](recalled-large-writer.md) | A parent that has written much of a stale mapping sees a lost child late |
@@ -528,6 +551,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [refused-futex](refused-futex.md) | A long futex wait that Linux refuses was carried out |
 | [refused-lock-waits](refused-lock-waits.md) | An `mlock` that is bound to fail waits for room |
 | [refused-map-strands](refused-map-strands.md) | A failed `MAP_FIXED` stranded a guest |
+| [refused-socket-hides-daemon](refused-socket-hides-daemon.md) | A refused change of `socket` hides the daemon |
 | [refused-type-ahead](refused-type-ahead.md) | Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI` |
 | [regrown-from-outside](regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
 | [regrown-map](regrown-map.md) | Changed pages of a private mapping outlived a truncation |
@@ -535,6 +559,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [regrown-unseen](regrown-unseen.md) | Changed pages outlived a truncation that had been undone |
 | [rehearsal-outlives-term](rehearsal-outlives-term.md) | A rehearsed answer outlived its term |
 | [rehearsed-own-link](rehearsed-own-link.md) | A rehearsal followed a link to the keeper's descriptors |
+| [release-guest-lost-in-restart](release-guest-lost-in-restart.md) | A restart into this version loses guests of the last release |
 | [reload-awaiting-upgrade](reload-awaiting-upgrade.md) | A reload changed nothing while an upgrade was awaited |
 | [reload-forgets-long-job](reload-forgets-long-job.md) | A reload made a long job the first to be forgotten |
 | [reload-hides-refusal](reload-hides-refusal.md) | A reload succeeds with a port that another program has |
@@ -621,14 +646,18 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-beside-growing-log](rewound-beside-growing-log.md) | A rewound process ended because a log that it tested for had grown |
 | [rewound-beside-opener](rewound-beside-opener.md) | A rewound process ends because another opens the file that it maps |
 | [rewound-cached-miss](rewound-cached-miss.md) | A host hid from home that a rewound process had missed a file |
+| [rewound-dirty-page](rewound-dirty-page.md) | A rewound process loads a store that has changed no time |
 | [rewound-earlier-holder](rewound-earlier-holder.md) | A rewound process loads the newer store of an earlier holder |
 | [rewound-file-appears](rewound-file-appears.md) | A rewound process finds a file that was missing |
 | [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
 | [rewound-folder-times](rewound-folder-times.md) | A rewound process gets a newer time of a folder |
 | [rewound-in-wait](rewound-in-wait.md) | A process that is rewound in a wait for a file can end by SIGPWR |
+| [rewound-later-holder](rewound-later-holder.md) | A rewound process loads the store of a writer that took another's place |
 | [rewound-later-length](rewound-later-length.md) | A rewound process gets the length of a file that changed after the rewinding |
 | [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |
+| [rewound-miss-taken-back](rewound-miss-taken-back.md) | A later wait takes back a miss that a rewound process had used |
 | [rewound-miss-unowed](rewound-miss-unowed.md) | A rewound process finds a file that was missing, if only a position had shown its progress |
+| [rewound-opener-at-home](rewound-opener-at-home.md) | A rewound process that has stored at home ends because another opens the file |
 | [rewound-other-answer](rewound-other-answer.md) | A rewound process can get a newer answer on whether a file exists, on its times, or from `fstat`. Once it has stored to shared memory or is at home, it can also load another's newer store, or a rewrite that lengthens the file, through a mapping that it may write |
 | [rewound-other-input](rewound-other-input.md) | A rewound process read a newer input |
 | [rewound-other-library](rewound-other-library.md) | A rewound process went on with a rewritten library |
@@ -638,8 +667,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-other-status](rewound-other-status.md) | A rewound process gets a newer status, or newer bytes in a writable mapping |
 | [rewound-other-store](rewound-other-store.md) | A rewound process loads another's newer store |
 | [rewound-own-chmod](rewound-own-chmod.md) | A rewound process's own chmod hides another's append |
+| [rewound-own-open](rewound-own-open.md) | A rewound process's own open for writing hides another's write |
 | [rewound-own-rename](rewound-own-rename.md) | A rewound process ends by its own rename through a link |
 | [rewound-own-tmpfile](rewound-own-tmpfile.md) | A temporary file frees a rewound process of all that it is owed in a folder |
+| [rewound-own-utime](rewound-own-utime.md) | A rewound process's own `utimensat` hides another's write |
 | [rewound-own-write](rewound-own-write.md) | A rewound process is ended by its own write |
 | [rewound-past-watcher](rewound-past-watcher.md) | A process was rewound past reads that its parent had seen |
 | [rewound-reached-pipe](rewound-reached-pipe.md) | A rewinding dropped bytes that another had written into its pipe |
@@ -651,7 +682,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-stored-file-grows](rewound-stored-file-grows.md) | A rewound process ended at an append to a file that it had stored to |
 | [rewound-stored-file-written](rewound-stored-file-written.md) | A rewound process ends at another's write to a file that it maps |
 | [rewound-taken-pipe](rewound-taken-pipe.md) | A rewinding missed another's use of its pipes |
+| [rewound-utime-hides-swap](rewound-utime-hides-swap.md) | A rewound process's own utime hides another's rename or chmod |
 | [rewound-wait-opens-once](rewound-wait-opens-once.md) | A rewound process ends after a wait in which it opened a file once |
+| [rewound-wait-two-flags](rewound-wait-two-flags.md) | A rewound process ends after a wait that looks for two flags |
 | [rewritten-input](rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-negative-timeout](ring-negative-timeout.md) | A wait for an io_uring never ended, if a part of its timeout was negative |
 | [ring-read-time](ring-read-time.md) | A read through an io_uring lacks the CPU time used away |
@@ -695,10 +728,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [sigchld-cpu-time](sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
 | [signal-kills-held](signal-kills-held.md) | A signal killed held processes that would have handled it |
 | [signal-slips-before-poll](signal-slips-before-poll.md) | A guest's handler ran just before the `poll` that it should cut short |
+| [signal-slips-before-write](signal-slips-before-write.md) | A guest's write sleeps through a signal |
 | [signalfd-cpu-time](signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
 | [signalled-too-late](signalled-too-late.md) | A test signalled a process that had already ended |
 | [sigpipe-sender](sigpipe-sender.md) | The SIGPIPE of a resumed write named the keeper as its sender |
+| [sigterm-kills-helper](sigterm-kills-helper.md) | An inherited SIGTERM kills a script's first pipeline |
 | [silent-host-time](silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time (**partly open**) |
+| [silent-names-stall-reload](silent-names-stall-reload.md) | A silent name server stalls a reload |
 | [silent-runner](silent-runner.md) | A starved runner that copies a large call is taken for dead |
 | [simulated-host-overfilled](simulated-host-overfilled.md) | A simulated host of 1 GB runs out of memory |
 | [site-read-only-wins](site-read-only-wins.md) | A job could write in a folder of the site's `read_only` |
@@ -713,6 +749,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [slow-server-status](slow-server-status.md) | A reader of a slow server died of SIGKILL |
 | [slow-start-killed](slow-start-killed.md) | A signal killed a held process that slept briefly before it set its handler |
 | [small-pieces-fill-home](small-pieces-fill-home.md) | Workers that filled their home in small arrays were killed |
+| [socket-setting-stops-node](socket-setting-stops-node.md) | A wrong `socket` passes the check |
 | [spare-at-limit](spare-at-limit.md) | Spare threads used up a limit on processes |
 | [spare-counted](spare-counted.md) | A guest could notice its spare thread |
 | [sparse-map-fills-tmpfs](sparse-map-fills-tmpfs.md) | A private mapping of a sparse file fills its tmpfs |
@@ -728,6 +765,8 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stand-in-at-new-pipe](stand-in-at-new-pipe.md) | A move opens a named pipe that has replaced the awaited one |
 | [stand-in-lacks-descriptors](stand-in-lacks-descriptors.md) | An open of a named pipe fails with EMFILE during a move |
 | [stand-in-outlives-reader](stand-in-outlives-reader.md) | A reader that has been sent SIGTERM takes a later writer's bytes |
+| [standing-call-loses-holder](standing-call-loses-holder.md) | The loss of a holder ends a racing process's safety while a call stands |
+| [standing-call-loses-work](standing-call-loses-work.md) | A crash costs all the work since a standing call began |
 | [standing-call-unrewound](standing-call-unrewound.md) | An image with a standing call ends a racing process's safety |
 | [start-waits-for-daemon](start-waits-for-daemon.md) | A request for room died with the daemon that had it |
 | [starved-by-owner](starved-by-owner.md) | A guest stayed with its host's busy owner while its home was busy too |
@@ -789,6 +828,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [two-rations-of-lifts](two-rations-of-lifts.md) | Guests were lifted for up to 16 s, where 8 are promised |
 | [two-slow-neighbours](two-slow-neighbours.md) | Two hosts with slow links delayed a third's large calls |
 | [typed-after-prompt](typed-after-prompt.md) | A confined job read what was typed after it had ended |
+| [umask-shuts-out-users](umask-shuts-out-users.md) | A strict umask shuts users out of the daemon |
 | [unawaited-outage-waits](unawaited-outage-waits.md) | A home that is not to wait for an outage still waits 8 s more |
 | [unequal-shares](unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
 | [unfinished-calls](unfinished-calls.md) | Four calls were not resumed exactly |
@@ -820,8 +860,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [vfork-orphan-lost](vfork-orphan-lost.md) | An orphan of `vfork` is not recovered |
 | [vfork-outruns-cpu-limit](vfork-outruns-cpu-limit.md) | A vfork child on a host has no limit on CPU time |
 | [vfork-parent-outlives-term](vfork-parent-outlives-term.md) | The parent of a `vfork` outlives a fatal signal until its child goes on |
+| [wait-fails-at-upgrade](wait-fails-at-upgrade.md) | `roam wait` and `roam events --follow` end at an upgrade |
 | [waiter-at-filter-stop](waiter-at-filter-stop.md) | A semaphore's waiter is lost just after a move |
 | [waiter-killed-at-home](waiter-killed-at-home.md) | A waiter that is sent home gets only a guest's memory there |
+| [waiter-killed-for-neighbour](waiter-killed-for-neighbour.md) | A waiter under home's runner is killed when a neighbour grows |
 | [waiter-scope-unseen](waiter-scope-unseen.md) | A waiter could take a private semaphore for a shared one |
 | [waiting-mapper](waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waiting-thread-gets-no-image](waiting-thread-gets-no-image.md) | A waiting thread stops all later images |
