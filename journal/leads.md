@@ -22,3 +22,14 @@ Models saw these while testing other things. None has a case.
 | A return that is given up may leave the protections of the deputy's shared memory wrong | by reading |
 | Under `--patch-libc`, `getrusage` fell below the CPU clock; under `STICKY_TIMEOUTS`, a move changed the timeout of `select` | once each |
 | A signal during a move's freeze can wake a thread whose call [stands](standing-calls.md) | by reading |
+
+## From the tests at 93e5b235
+None of these has a case.
+- `tests/outside/commands U13` fails often, at 1505b09d too: `roam why --job` blames round trips at 2.3 cores. Its four nodes of 0.7 cores share three cores, so the lab may be at fault.
+- `roam run` aborts under `ulimit -s 64`, and does not start under a filter that kills for `readlink` or `wait4`, as it did at 1505b09d.
+- `server & sleep 1; client` was refused once in three runs in a crowded job. `mpirun -n 3` lacks slots under `--cpus 37`.
+- A recursive `make` with `simulate >$@` left three empty targets once, and one worker outlived `roam kill` in five runs.
+- An overtaken `connect` on loopback got EINTR nine times where 1505b09d had three, in one run. A guest's `/dev/kmsg` is taken never to block.
+- Root's `ps e` on a host seems to show a guest's environment. The doctor passes `hosts` with no such node, `confine = ["$HOME"]` and a missing `ca.key`.
+- A user's CPU metrics lacked 14 of 72 s across a reload. A node that changes protocol just after `drain --shutdown` may open again.
+- `roam events --follow` still ends at an upgrade once it has printed some 8,000 losses.
