@@ -20,6 +20,17 @@ The same was done again for d395cafa, which has those too, and the larger turns 
 | of `imports` | 0.58, 0.63 and 0.65 | 0.65, 0.67 and 0.64 |
 | of `table` | 0.66, 0.66 and 0.67 | 0.67, 0.68 and 0.70 |
 
+And once more for e4049757, with all but the last small fix. All six runs succeeded. `imports` and `table` may have lost a little: their best runs only equal the release's worst.
+
+| | b1890f55 | e4049757 |
+|---|---|---|
+| all five, with their native runs | 156, 154 and 154 s | 158, 151 and 136 s |
+| efficiency of `farm` | 0.74, 0.80 and 0.82 | 0.75, 0.83 and 0.81 |
+| of `pool` | 0.77, 0.77 and 0.73 | 0.70, 0.77 and 0.75 |
+| of `scripts` | 0.78, 0.76 and 0.90 | 0.82, 0.89 and 0.73 |
+| of `imports` | 0.61, 0.60 and 0.71 | 0.55, 0.60 and 0.58 |
+| of `table` | 0.66, 0.64 and 0.70 | 0.64, 0.63 and 0.63 |
+
 Single calls have become slower. These are single runs on a busy machine:
 
 | call | cost |

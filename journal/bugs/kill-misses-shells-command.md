@@ -18,8 +18,11 @@ The SIGTERM of `roam kill` is inherited too. So at first was any SIGTERM or SIGH
 With that alone, 5 to 14 commands were left in some runs. An heir got what was left of its parent's turn by the clock, which on a busy home is nothing. It then took the signal
 before its exec, where bash's handler drops it. It now gets the CPU time that its parent has not used.
 
+One command was still missed in 2 of 108 runs, with eight labs on four cores. Both logs showed a shell whose turn had ended with most of its CPU time left, because a look had found it in the state `D`.
+That now counts as a delay too, if the process would survive the signal. The cost: one that waits for a hung server gets its handler's turn up to 10 s later.
+
 ## What is left
-A SIGTERM or SIGHUP for a group misses the commands as before. While it was inherited, a test of it still missed one command in 1 of 44 runs, for no known reason; that form went with the fix.
+A SIGTERM or SIGHUP for a group misses the commands as before. While it was inherited, a test of it still missed one command in 1 of 44 runs, probably for that reason; that form went with the fix.
 
 After `roam kill`, one command of 16 was left in 1 of 12 runs. Its shell had just been let go, and the signal met the child between its fork and its exec. Native runs have that race too, for
 microseconds; tracing stretches it to milliseconds.

@@ -469,7 +469,9 @@ impl Process {
                 let needs_time = !is_ready || signals & !it.aimed != 0;
                 let is_kept_from_cpu = || {
                     let has_time_left = Duration::from_nanos(cpu_ns.saturating_sub(*began_at_ns)) < owed;
-                    let is_delayed = || is_in_state(tid, &["R", "t"]) || !self.catch_up.vfork_heirs.is_empty();
+                    // A fork waits for the kernel's locks. But a fatal signal must not wait for a server that hangs.
+                    let states: &[&str] = if is_ready { &["R", "t", "D"] } else { &["R", "t"] };
+                    let is_delayed = || is_in_state(tid, states) || !self.catch_up.vfork_heirs.is_empty();
                     needs_time && has_time_left && now < *until + LONGEST_DELAY && is_delayed()
                 };
                 // Once a sibling has shown that it pays, a pause between two loads is not taken for the end of its start.
