@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 273 | 99 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 273 | 102 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -144,6 +144,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
 | [cpus-upset-pytorch](bugs/cpus-upset-pytorch.md) | mended | `tests/cases/cpus-upset-pytorch` |
 | [ctrl-c-becomes-broken-pipe](bugs/ctrl-c-becomes-broken-pipe.md) | mended | `tests/cases/ctrl-c-becomes-broken-pipe` |
+| [ctrl-c-breaks-pythons-pipe](bugs/ctrl-c-breaks-pythons-pipe.md) | open | `tests/cases/ctrl-c-breaks-pythons-pipe` |
 | [ctrl-c-ends-make-late](bugs/ctrl-c-ends-make-late.md) | open | `tests/cases/ctrl-c-ends-make-late` |
 | [ctrl-c-kills-helper](bugs/inherited-signal-kills-helper.md) | open | `tests/cases/ctrl-c-kills-helper` |
 | [ctrl-c-misses-redirected-command](bugs/ctrl-c-misses-redirected-command.md) | mended | `tests/cases/ctrl-c-misses-redirected-command` |
@@ -164,6 +165,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
 | [earlier-filter](bugs/filter-kills-in-move.md) | mended | `tests/cases/earlier-filter` |
 | [earlier-filter-ignored](bugs/earlier-filter-ignored.md) | open | `tests/cases/earlier-filter-ignored` |
+| [earlier-sigpipe-dropped](bugs/earlier-sigpipe-dropped.md) | open | `tests/cases/earlier-sigpipe-dropped` |
 | [early-wait-unrewound](bugs/standing-call-unrewound.md) | open | `tests/cases/early-wait-unrewound` |
 | [emulated-step-lost](bugs/emulated-step-lost.md) | mended | `tests/cases/emulated-step-lost` |
 | [encrypted-unmap-comes-home](bugs/encrypted-unmap-comes-home.md) | mended | `tests/cases/encrypted-unmap-comes-home` |
@@ -310,6 +312,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
 | [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
 | [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
+| [reader-goes-to-and-fro](bugs/reader-goes-to-and-fro.md) | open | `tests/cases/reader-goes-to-and-fro` |
 | [reader-stays-on-slow-host](bugs/reader-stays-on-slow-host.md) | mended | `tests/suite/placement/spreading.rs` |
 | [reading-pool-stays-home](bugs/reading-pool-stays-home.md) | mended | `tests/cases/reading-pool-stays-home` |
 | [real-time-kill-after-upgrade](bugs/kill-after-upgrade.md) | open | `tests/cases/real-time-kill-after-upgrade` |

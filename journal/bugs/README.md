@@ -175,6 +175,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [ctrl-c-behind-semaphore](ctrl-c-behind-semaphore.md) | A Ctrl-C can be overtaken by a post to a named semaphore |
 | [ctrl-c-behind-store](ctrl-c-behind-store.md) | A delayed SIGINT was overtaken by its sender's later stores |
 | [ctrl-c-beside-lock](ctrl-c-beside-lock.md) | A Ctrl-C can be overtaken by a store, in a process that uses named semaphores |
+| [ctrl-c-breaks-pythons-pipe](ctrl-c-breaks-pythons-pipe.md) | A script goes on after Ctrl-C, since its Python worker met a broken pipe |
 | [ctrl-c-busy-lock](ctrl-c-busy-lock.md) | Ctrl-C finds a worker at a lock that it uses without a pause |
 | [ctrl-c-ends-make-late](ctrl-c-ends-make-late.md) | Ctrl-C takes 11 s to end make |
 | [ctrl-c-hangs-pool](ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
@@ -206,6 +207,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [dropped-from-below](dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
 | [dropped-page-returns](dropped-page-returns.md) | A dropped page of a locked mapping came back |
 | [earlier-filter-ignored](earlier-filter-ignored.md) | A seccomp filter from before `roam run` does not apply on a host |
+| [earlier-sigpipe-dropped](earlier-sigpipe-dropped.md) | A SIGPIPE that natively came first is dropped |
 | [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
 | [empty-wait-writes](empty-wait-writes.md) | A wait that found no child changed its `rusage` |
 | [emulated-step-lost](emulated-step-lost.md) | A first single step that the runner carries out gives no SIGTRAP |
@@ -515,6 +517,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [power-cut-status](power-cut-status.md) | A job that had ended well was listed as killed after a power cut |
 | [preload-lost-in-upgrade](preload-lost-in-upgrade.md) | During an upgrade a job ran without its `LD_PRELOAD` |
 | [preloaded-thread-refused](preloaded-thread-refused.md) | A preloaded library's thread had every job refused |
+| [printing-threads-setup](printing-threads-setup.md) | The set-up of `printing-threads-lost` could wait for words that never came |
 | [private-mount](private-mount.md) | A program on a private FUSE mount stayed at home |
 | [proc-cpu-time](proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](profile-wrong-thread.md) | A profiler's signals all went to the main thread |
@@ -535,6 +538,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [read-over-own-vectors](read-over-own-vectors.md) | A `readv` over its own vectors went wrong |
 | [read-past-count](read-past-count.md) | A read changed its buffer past its count |
 | [read-past-mapped-end](read-past-mapped-end.md) | A read into a mapping that reaches past its file loses bytes |
+| [reader-goes-to-and-fro](reader-goes-to-and-fro.md) | A reader that computes a little moves to and fro |
 | [reader-stays-on-slow-host](reader-stays-on-slow-host.md) | A guest that only read a lent file never came home on a slower machine |
 | [reading-pool-stays-home](reading-pool-stays-home.md) | A pool whose tasks read files stays at home for 25 s |
 | [recalled-grower](recalled-grower.md) | A parent that had just grown was frozen for its whole return |
