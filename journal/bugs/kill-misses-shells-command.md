@@ -19,7 +19,7 @@ With that alone, 5 to 14 commands were left in some runs. An heir got what was l
 before its exec, where bash's handler drops it. It now gets the CPU time that its parent has not used.
 
 One command was still missed in 2 of 108 runs, with eight labs on four cores. Both logs showed a shell whose turn had ended with most of its CPU time left, because a look had found it in the state `D`.
-That now counts as a delay too, if the process would survive the signal. The cost: one that waits for a hung server gets its handler's turn up to 10 s later.
+That now counts as a delay too, for up to 0.2 s. A first version had no such limit, and [let hung processes keep the line waiting](ctrl-c-behind-hung-siblings.md).
 
 ## What is left
 A SIGTERM or SIGHUP for a group misses the commands as before. While it was inherited, a test of it still missed one command in 1 of 44 runs, probably for that reason; that form went with the fix.

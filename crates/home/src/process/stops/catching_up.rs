@@ -45,6 +45,8 @@ const UNREADY_NS: u64 = 100_000_000;
 const SMALL_BYTES: u64 = 32 << 20;
 /// A process that is kept from the CPU by others loses none of its time to catch up, until it is this much later.
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
+/// A wait in the kernel that is shorter than this, as for a lock in a fork, counts as such a delay. A longer one may be for a hung server.
+const LOCK_WAIT: Duration = Duration::from_millis(200);
 /// A file that was changed this long before a signal was put aside may still be newer than the signal.
 const SIGNAL_AGE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(5);
@@ -127,8 +129,17 @@ struct UnderWay {
 }
 
 enum Stage {
-    Waiting { impatient_at: Option<Instant> },
-    Running { until: Instant, next_look: Instant, began_at_ns: u64, loaded_at_ns: u64, unready_at_ns: u64 },
+    Waiting {
+        impatient_at: Option<Instant>,
+    },
+    Running {
+        until: Instant,
+        next_look: Instant,
+        runnable_at: Instant,
+        began_at_ns: u64,
+        loaded_at_ns: u64,
+        unready_at_ns: u64,
+    },
 }
 
 impl Stage {
@@ -137,6 +148,7 @@ impl Stage {
         Stage::Running {
             until: now + owed,
             next_look: now + POLL,
+            runnable_at: now + owed,
             began_at_ns: cpu_ns,
             loaded_at_ns: cpu_ns,
             unready_at_ns: cpu_ns,
@@ -457,7 +469,7 @@ impl Process {
                 is_impatient && (it.signals.is_empty() || it.signals_that_are_fatal(self.pid) & !worth_waiting != 0)
             }
             Stage::Running { next_look, .. } if now < *next_look => false,
-            Stage::Running { until, next_look, began_at_ns, loaded_at_ns, unready_at_ns } => {
+            Stage::Running { until, next_look, runnable_at, began_at_ns, loaded_at_ns, unready_at_ns } => {
                 let (cpu_ns, is_ready) = (cpu_ns(tid), fatal_among(signals, self.pid) == 0);
                 (*next_look, *unready_at_ns) = (now + POLL, if is_ready { *unready_at_ns } else { cpu_ns });
                 // One that waits for memory, a full pipe or a lock would only keep the line waiting too.
@@ -467,12 +479,13 @@ impl Process {
                 };
                 // A shell must get past its fork, where it would keep a signal from its child.
                 let needs_time = !is_ready || signals & !it.aimed != 0;
-                let is_kept_from_cpu = || {
+                let mut is_kept_from_cpu = || {
                     let has_time_left = Duration::from_nanos(cpu_ns.saturating_sub(*began_at_ns)) < owed;
-                    // A fork waits for the kernel's locks. But a fatal signal must not wait for a server that hangs.
-                    let states: &[&str] = if is_ready { &["R", "t", "D"] } else { &["R", "t"] };
-                    let is_delayed = || is_in_state(tid, states) || !self.catch_up.vfork_heirs.is_empty();
-                    needs_time && has_time_left && now < *until + LONGEST_DELAY && is_delayed()
+                    if is_in_state(tid, &["R", "t"]) || !self.catch_up.vfork_heirs.is_empty() {
+                        *runnable_at = now;
+                    }
+                    let is_delayed = *runnable_at == now || now < *runnable_at + LOCK_WAIT && is_in_state(tid, &["D"]);
+                    needs_time && has_time_left && now < *until + LONGEST_DELAY && is_delayed
                 };
                 // Once a sibling has shown that it pays, a pause between two loads is not taken for the end of its start.
                 // An heir's parent has survived too, which shows nothing.
