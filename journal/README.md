@@ -116,7 +116,7 @@ Bugs and their causes have [an index of their own](bugs/README.md), and [a ledge
 - [Attacks on the fixes of causes](attacks-on-the-causes.md)
 - [Crossing calls with events](crossing-test.md)
 - [Tests on crowded cores](tests-on-crowded-cores.md)
-- [Each promise against a record of requests](promises-against-records.md), [the same at faa18376](promises-at-faa18376.md), and [the outside check's verdicts](promise-checks-to-b1890f55.md)
+- [Each promise against a record of requests](promises-against-records.md), the same at [faa18376](promises-at-faa18376.md), [1505b09d](promises-at-1505b09d.md) and [93e5b235](promises-at-93e5b235.md), and [the outside check's verdicts](promise-checks-to-b1890f55.md)
 - [Every bug since b1890f55](bug-ledger.md), [what the fixes cost](cost-since-b1890f55.md), and the [known issues](known-issues-at-b1890f55.md) and [wrong answers](known-wrong-answers.md) at that commit
 - [The promises](promises-at-8b984cf8.md) and [the upgrades](upgrades-at-8b984cf8.md) at 8b984cf8, and [a storm of routine operations](routine-storm.md); [the promises at 1505b09d](promises-at-1505b09d.md)
 - [Notes that were parted from their calls](cause-parted-notes.md), [what a rewound process is owed](cause-rewound-answers.md), and [rationed turns](cause-rationed-turns.md)

@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 273 | 102 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 274 | 102 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -144,6 +144,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
 | [cpus-upset-pytorch](bugs/cpus-upset-pytorch.md) | mended | `tests/cases/cpus-upset-pytorch` |
 | [ctrl-c-becomes-broken-pipe](bugs/ctrl-c-becomes-broken-pipe.md) | mended | `tests/cases/ctrl-c-becomes-broken-pipe` |
+| [ctrl-c-behind-hung-siblings](bugs/ctrl-c-behind-hung-siblings.md) | mended | `tests/cases/ctrl-c-behind-hung-siblings` |
 | [ctrl-c-breaks-pythons-pipe](bugs/ctrl-c-breaks-pythons-pipe.md) | open | `tests/cases/ctrl-c-breaks-pythons-pipe` |
 | [ctrl-c-ends-make-late](bugs/ctrl-c-ends-make-late.md) | open | `tests/cases/ctrl-c-ends-make-late` |
 | [ctrl-c-kills-helper](bugs/inherited-signal-kills-helper.md) | open | `tests/cases/ctrl-c-kills-helper` |

@@ -20,7 +20,7 @@ The same was done again for d395cafa, which has those too, and the larger turns 
 | of `imports` | 0.58, 0.63 and 0.65 | 0.65, 0.67 and 0.64 |
 | of `table` | 0.66, 0.66 and 0.67 | 0.67, 0.68 and 0.70 |
 
-And once more for e4049757, with all but the last small fix. All six runs succeeded. `imports` and `table` may have lost a little: their best runs only equal the release's worst.
+And once more for e4049757, with all but a last small fix of signals. All six runs succeeded. `imports` and `table` may have lost a little: their best runs only equal the release's worst.
 
 | | b1890f55 | e4049757 |
 |---|---|---|

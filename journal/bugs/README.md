@@ -172,6 +172,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [crossed-failed-frame](crossed-failed-frame.md) | The SIGSEGV for a frame without room was lost |
 | [crowded-arrival](crowded-arrival.md) | A guest was killed on its host while a sibling arrived |
 | [ctrl-c-becomes-broken-pipe](ctrl-c-becomes-broken-pipe.md) | A script goes on after Ctrl-C, since its worker died of SIGPIPE |
+| [ctrl-c-behind-hung-siblings](ctrl-c-behind-hung-siblings.md) | Workers that wait for a hung disk delay their siblings' handlers |
 | [ctrl-c-behind-semaphore](ctrl-c-behind-semaphore.md) | A Ctrl-C can be overtaken by a post to a named semaphore |
 | [ctrl-c-behind-store](ctrl-c-behind-store.md) | A delayed SIGINT was overtaken by its sender's later stores |
 | [ctrl-c-beside-lock](ctrl-c-beside-lock.md) | A Ctrl-C can be overtaken by a store, in a process that uses named semaphores |
