@@ -396,8 +396,10 @@ impl Process {
             let wait = captured.wait.map(|wait| Interrupted { deadline_ns: wait.deadline_ns, ..unbegun });
             let wait = wait.or(thread.take_over_wait(captured));
             let saved_call = thread.slot.as_mut().and_then(|slot| slot.saved_call.take());
-            thread.interrupted = saved_call.map(|rest| rest.give(&thread.tracee)).transpose()?.flatten().or(wait);
-            thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.interrupted.is_some());
+            let rest = saved_call.map(|rest| rest.give(&thread.tracee)).transpose()?.flatten();
+            // Home has not begun a wait that the body brings. The time that it knows is then an earlier call's.
+            thread.entry.began_ns = thread.entry.began_ns.filter(|_| rest.is_some());
+            thread.interrupted = rest.or(wait);
         }
         self.detach().await?;
         self.filters = self.filters.inherited();
