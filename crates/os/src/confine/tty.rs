@@ -181,10 +181,9 @@ unsafe fn ioctl<T>(terminal: impl AsFd, request: libc::Ioctl, mut value: T) -> i
 pub fn read_master(master: BorrowedFd) -> io::Result<(u8, Vec<u8>)> {
     const PACKET_BYTES: usize = 1 + 4096;
     let (mut packet, mut flags, mut output) = ([0; PACKET_BYTES], 0, Vec::new());
-    // The kernel has queued the two together, and a read that finds nothing waits for one step of that queue.
     for room in std::iter::once(PACKET_BYTES).chain([2; 16]) {
         match rustix::io::read(master, &mut packet[..room]) {
-            Ok(0) | Err(Errno::AGAIN) => packet[0] = 0,
+            Ok(0) | Err(Errno::AGAIN) => break,
             Err(_) if !output.is_empty() => break,
             count => output.extend(&packet[1..count?]),
         }
@@ -192,6 +191,9 @@ pub fn read_master(master: BorrowedFd) -> io::Result<(u8, Vec<u8>)> {
         if output.last() != Some(&b'\r') {
             break;
         }
+        // The kernel may have passed on a return while its writer has yet to queue the newline. This request waits for the
+        // writer's lock, and the next read for the queue. A job that keeps the slave to itself only spoils its own output.
+        let _ = open_slave(master, OFlags::RDONLY | OFlags::NONBLOCK).map(ioctl_fionread);
     }
     Ok((flags, output))
 }
