@@ -9,7 +9,10 @@ The settings name an `identity`. The daemons of 93e5b235 are stopped, `node.pem`
 A roster that names no cluster is believed, and `start` (`daemon/src/enrolment.rs`) removes that of the state folder only if the identity is in the usual place.
 
 ## Fix
-None yet. One to try: also remove the roster as 6d3a72c8 did.
+On a machine without a certificate, `roam init` and `roam join` first remove the roster of the daemon whose settings name that identity (`forget_former_members`).
+6d3a72c8 did so afterwards. But a daemon that starts as soon as the certificate is there could read the roster first, and save it as the new cluster's.
+
+The cost is that a `roam join` that fails has removed that roster too. A daemon of an earlier version that still runs can [write it again](old-daemon-keeps-names.md).
 
 ## Test
-`tests/cases/old-roster-keeps-names`, expected to fail. It cuts the roster to the two lines that 93e5b235 wrote.
+`tests/cases/old-roster-keeps-names`, which fails without the fix. It cuts the roster to the two lines that 93e5b235 wrote.

@@ -82,6 +82,7 @@ impl Enrolment {
         match self {
             Self::Init { lifetime, newcomer } => {
                 let (node, settings) = newcomer.resolve()?;
+                forget_former_members(&settings);
                 Authority::found_with(&node, &settings.identity(), lifetime)?;
                 println!(
                     "{node} has founded a cluster. {} Each other machine needs a `roam invite`.",
@@ -107,6 +108,7 @@ impl Enrolment {
                     println!("{node} is in this cluster already.");
                     return Ok(());
                 }
+                forget_former_members(&settings);
                 runtime()?.block_on(enrolment::join(&token, &node, &settings.identity()))?;
                 println!("{node} has joined the cluster. {}", start(&settings));
             }
@@ -169,6 +171,21 @@ fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> 
 /// Other files than the usual ones are for some other daemon than this machine's own.
 fn is_usual(settings: &Settings) -> bool {
     settings.config.is_none() && settings.identity() == Settings::default().identity()
+}
+
+/// A roster of an earlier version does not name its cluster. It goes before the new identity comes, which a daemon may
+/// be waiting for.
+fn forget_former_members(settings: &Settings) {
+    if enrolment::is_member(&settings.identity()) {
+        return;
+    }
+    // The state is that of the daemon whose file names this identity. The default folder is the default file's.
+    if let Ok(daemon) = (Files { config: settings.config.clone(), identity: None }).settings()
+        && daemon.identity() == settings.identity()
+        && (daemon.config.is_none() || daemon.state.is_some())
+    {
+        roster::forget(&daemon.state());
+    }
 }
 
 /// Gives a new member a fresh start, and says what is left to do.
