@@ -12,6 +12,7 @@ The server of a `read_only` folder hangs, the kernel does not have the folder's 
 
 ## Fix
 None yet. One to try: look in a detached process that holds no descriptors.
+That was weighed but not built. Every reader of the settings would start such a process, also the running daemon, which has threads and adopts its children at a reload. One that is stuck would stay in the service's cgroup, where systemd waits for it at a stop, and each reading would leave another.
 
 ## Test
 `tests/cases/hung-lookup-stops-node`, expected to fail.
