@@ -14,7 +14,11 @@ Pages need a new connection, which the daemon hands to the runner. `serve_foreig
 Newer keepers then [use the job's link](stopped-daemon-kills.md). Those of the release cannot, and they are the ones that an upgrade meets.
 
 ## Fix
-None yet. The new daemon would have to pass such a connection to the older runner, in that runner's protocol.
+The daemon reads the job's key from the spec in the runner's environment, derives the tag with the runner's protocol, and hands it the connections that ask for that tag (`keep_foreign_door`). `ToRunner::Connection` is the same byte in every version so far, and has to stay so.
+No message or format changes. An older runner is still sent nothing else, so [its guests stay unlisted](guests-hidden-after-upgrade.md).
+
+A first attempt decoded the runner's `Hello`. That of b1890f55 has today's layout, but that of 6ea925e has not, and the next may not. The spec is JSON, which names its fields.
 
 ## Test
-None, since it takes a build of the release. The version that `install_next_version` makes has the detour.
+`tests/cases/release-guest-lost-in-restart`, which fails without the fix. The version that `install_next_version` makes has the detour, so the case also counts the bytes on the job's link.
+With `ROAM` and `NEXT` it tries a real upgrade. Guests of b1890f55 and 6ea925e were lost without the fix, and came home with it.

@@ -1,14 +1,15 @@
-//! Signalling a job whose keeper speaks another protocol, and so cannot be asked. Its processes are those that the keeper traces.
+//! Jobs whose keepers and runners speak another protocol, and so cannot be asked. A job's processes are those that its keeper traces.
 
 use std::collections::BTreeSet;
 use std::fs;
 
 use roam_os::procfs::Fields;
+use roam_protocol::JobKey;
 use roam_protocol::local::asks_to_end;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
-use crate::spawn::{KEEPER_NAME, SPEC_VARIABLE};
+use crate::spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE};
 
 /// Each finds the children that were born during the one before.
 const MOST_SEARCHES: usize = 16;
@@ -36,11 +37,20 @@ pub fn signal_job(orphans: &[i32], job: u64, signal: i32) -> Result<bool, String
 
 /// Every version's spec has the job's number.
 fn job_kept_by(pid: i32) -> Option<u64> {
-    fs::read_to_string(format!("/proc/{pid}/comm")).ok().filter(|name| name.trim_end() == KEEPER_NAME)?;
+    spec_of(pid, KEEPER_NAME)?["job"].as_u64()
+}
+
+/// Every version's spec has the job's key. `None` unless the process is a runner.
+pub fn job_run_by(pid: i32) -> Option<JobKey> {
+    serde_json::from_value(spec_of(pid, RUNNER_NAME)?.get("key")?.clone()).ok()
+}
+
+fn spec_of(pid: i32, name: &str) -> Option<serde_json::Value> {
+    fs::read_to_string(format!("/proc/{pid}/comm")).ok().filter(|own| own.trim_end() == name)?;
     let variables = fs::read(format!("/proc/{pid}/environ")).ok()?;
     let prefix = format!("{SPEC_VARIABLE}=");
     let spec = variables.split(|byte| *byte == 0).find_map(|variable| variable.strip_prefix(prefix.as_bytes()))?;
-    serde_json::from_slice::<serde_json::Value>(spec).ok()?["job"].as_u64()
+    serde_json::from_slice(spec).ok()
 }
 
 fn find_processes(keeper: i32, seen: &mut BTreeSet<i32>) -> Vec<i32> {

@@ -36,6 +36,8 @@ pub struct Runners {
     connected: HashMap<JobTag, Runner>,
     /// An entry goes when its runner connects or ends, which wakes those who wait for it.
     starting: HashMap<JobTag, Start>,
+    /// Of the runners of other protocols, which a restart has left behind. No new ones come, so none is removed.
+    foreign_doors: HashMap<JobTag, mpsc::Sender<OwnedFd>>,
     /// Of the jobs that have asked for room. A runner is given its job's, and brings that to the next daemon.
     labels: HashMap<JobKey, JobLabel>,
     /// For each home and user, so that a new job does not bring a new budget.
@@ -182,9 +184,18 @@ impl Daemon {
             self.ensure_runner(key, &home).await.map_err(io::Error::other)?;
         }
         let runners = self.runners.borrow();
-        let runner =
-            runners.connected.get(&tag).ok_or_else(|| io::Error::other("it asked for a job that is not here"))?;
-        runner.door.try_send(socket).map_err(io::Error::other)
+        let door = runners.connected.get(&tag).map(|runner| &runner.door).or(runners.foreign_doors.get(&tag));
+        let door = door.ok_or_else(|| io::Error::other("it asked for a job that is not here"))?;
+        door.try_send(socket).map_err(io::Error::other)
+    }
+
+    /// Hands a runner of another protocol its connections, until its line breaks.
+    pub async fn keep_foreign_door(&self, tag: JobTag, writer: &mut Writer) {
+        let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
+        self.runners.borrow_mut().foreign_doors.insert(tag, door);
+        while let Some(socket) = arrivals.recv().await
+            && writer.send(&ToRunner::Connection, Some(socket.as_fd())).await.is_ok()
+        {}
     }
 
     pub async fn serve_runner(

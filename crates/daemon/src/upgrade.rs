@@ -20,6 +20,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::FutureExt;
+use roam_net::link::JobTag;
 use roam_net::local::{Greeting, MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_net::version::Protocol;
 use roam_protocol::{NodeId, Peer};
@@ -30,7 +31,7 @@ use tokio::time::sleep;
 use crate::commands::Caller;
 use crate::preflight::HELD_PORT_VARIABLE;
 use crate::quotas::Resource;
-use crate::{Daemon, Settings};
+use crate::{Daemon, Settings, orphans};
 
 const FOREIGNER_LIMIT: usize = 4096;
 const IDLE_CHECK: Duration = Duration::from_secs(1);
@@ -242,7 +243,8 @@ impl Daemon {
             && self.runners.borrow().is_empty()
     }
 
-    /// A command is lent this daemon's own program to become. A keeper or runner is left to finish with what it has.
+    /// A command is lent this daemon's own program to become. A keeper or runner is left to finish with what it has,
+    /// except that a runner still gets its job's connections.
     pub async fn serve_foreigner(
         &self,
         caller: Caller,
@@ -258,9 +260,20 @@ impl Daemon {
             writer.wait_until_read().await;
             return Ok(());
         }
-        tracing::warn!(pid = caller.pid, %protocol, "a job of another protocol goes on, but can spread no further");
         self.versions.orphans.borrow_mut().insert(caller.pid);
-        while reader.recv::<()>(MESSAGE_LIMIT_BYTES).await.is_ok() {}
+        let handing = async {
+            let pid = caller.pid;
+            let key = tokio::task::spawn_blocking(move || orphans::job_run_by(pid)).await;
+            tracing::warn!(pid, %protocol, "a job of another protocol goes on, but can spread no further");
+            match key {
+                Ok(Some(key)) => self.keep_foreign_door(JobTag::of_job(key, protocol), &mut writer).await,
+                _ => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            () = handing => {}
+            () = async { while reader.recv::<()>(MESSAGE_LIMIT_BYTES).await.is_ok() {} } => {}
+        }
         self.versions.orphans.borrow_mut().remove(&caller.pid);
         Ok(())
     }

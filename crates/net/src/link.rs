@@ -81,11 +81,16 @@ impl Tag {
     pub fn of_cluster(identity: &Identity) -> Self {
         Self::derive("roam cluster tag", identity.register.current().first_key())
     }
+
+    /// What the processes of a job of that protocol knock with.
+    pub fn of_job(key: JobKey, protocol: Protocol) -> Self {
+        Self::derive("roam job tag", &[&key.0[..], &protocol.0].concat())
+    }
 }
 
 impl From<JobKey> for Tag {
     fn from(key: JobKey) -> Self {
-        Self::derive("roam job tag", &[&key.0[..], &Protocol::own().0].concat())
+        Self::of_job(key, Protocol::own())
     }
 }
 

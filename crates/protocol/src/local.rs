@@ -412,6 +412,7 @@ pub enum FromRunner {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToRunner {
     /// Comes with the descriptor of a TCP connection that asked for this job and has not begun TLS yet.
+    /// It is sent to runners of other protocols too, so it stays the first.
     Connection,
     Terms(Terms),
     /// Word of who is a member, for the process's identity to heed.
