@@ -4,7 +4,8 @@
 //! A file that has gone may be a flag that comes back. So the process may go on asking for it, but have no effect meanwhile.
 //!
 //! A thread that misses a file may be waiting for it. So a miss is owed only once that thread has *gone on*, by opening a
-//! new input or starting a thread. If it then misses the file and opens that input again, the open was part of its wait.
+//! new input or starting a thread. If it then misses the file and opens that input again, the open was part of its wait,
+//! provided that it also opens again each input to which it has gone on since.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::OsString;
@@ -52,12 +53,18 @@ pub struct Findings {
     answers: HashMap<Question, Runs>,
     /// What each thread has missed since it last went on, and how often.
     misses: HashMap<Pid, Misses>,
-    /// Those from which each has lately gone on to an input, with that input.
-    passed: HashMap<Pid, VecDeque<(Identity, Misses)>>,
+    /// Those from which each has lately gone on to an input, the latest first.
+    passed: HashMap<Pid, VecDeque<Passage>>,
     count: usize,
 }
 
 type Misses = HashMap<Question, u64>;
+
+struct Passage {
+    input: Identity,
+    misses: Misses,
+    is_repeated: bool,
+}
 
 /// Each with how often it was given in a row.
 type Runs = VecDeque<(Finding, u64)>;
@@ -136,7 +143,7 @@ impl Findings {
         misses.iter().for_each(|(question, times)| self.add(question, Finding::Nothing, *times));
         if let Some(input) = input {
             let passed = self.passed.entry(tid).or_default();
-            passed.push_front((input, misses));
+            passed.push_front(Passage { input, misses, is_repeated: false });
             passed.truncate(MOST_OPENS);
         }
     }
@@ -144,8 +151,11 @@ impl Findings {
     /// The thread has opened an input that is not new.
     pub fn come_round(&mut self, tid: Pid, input: Identity) {
         let (Some(again), Some(passed)) = (self.misses.get_mut(&tid), self.passed.get_mut(&tid)) else { return };
-        let at = passed.iter().position(|(opened, _)| *opened == input);
-        for (question, times) in at.and_then(|at| passed.remove(at)).into_iter().flat_map(|(_, misses)| misses) {
+        let Some(passage) = passed.iter_mut().find(|passage| passage.input == input) else { return };
+        passage.misses.retain(|question, _| again.contains_key(question));
+        passage.is_repeated = true;
+        let round = passed.iter().take_while(|passage| passage.is_repeated).count();
+        for (question, times) in passed.drain(..round).flat_map(|passage| passage.misses) {
             let (Some(unowed), Some(runs)) = (again.get_mut(&question), self.answers.get_mut(&question)) else {
                 continue;
             };
