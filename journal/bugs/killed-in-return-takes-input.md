@@ -9,6 +9,13 @@ A handler is overtaken likewise, also in a move between hosts. A stop is not.
 
 **Cause,** by reading. At the end of a return, `Process::release` puts the thread back inside its call, so that a pending handler can end that. It does so for a fatal signal too, and the call then finds its data.
 
-**Fix.** None yet.
+**Fix.** A process that is back at home with one thread, in a wait at a descriptor, is dealt a pending fatal signal while it is still parked (`dies_on_return`). With several threads, `dies_at_trap` did that already, but needs BPF.
+A call with a signal mask of its own is made again as before, and so is that of a process that has yet to catch up.
 
-**Test.** `tests/cases/killed-in-return-takes-input`. Its slow link only makes the freeze long enough to aim at.
+**Cost.** Two readings of `/proc` at the end of such a return.
+
+**Not chosen.** To give the move up at its last step, as after a long freeze: that would also refuse a return whose purpose is to take the signal. To look in `release`: that would change every hold.
+
+**Left.** [handler-in-return-overtaken](handler-in-return-overtaken.md).
+
+**Test.** `tests/cases/killed-in-return-takes-input`. Its slow link only makes the freeze long enough to aim at. It sends the item only when the worker is not runnable, since one that lacks a core takes it natively too.

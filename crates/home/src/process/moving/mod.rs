@@ -231,6 +231,7 @@ impl Process {
             self.note_moved(row, cause.reason());
         }
         self.meet_others_at_home().await;
+        let is_killed = outcome.is_ok() && self.dies_on_return();
         match (cause, outcome) {
             (Cause::Order { to, asker, .. }, outcome) => {
                 match &outcome {
@@ -240,7 +241,7 @@ impl Process {
                     }
                     Err(refusal) => self.refuse(to, refusal.clone(), asker.is_some()),
                 }
-                let released = self.release_all().await;
+                let released = if is_killed { Ok(()) } else { self.release_all().await };
                 asker.map(|asker| asker.send(outcome));
                 return released;
             }
@@ -267,7 +268,7 @@ impl Process {
                 self.put_off_return(recall).await;
             }
         }
-        self.release_all().await
+        if is_killed { Ok(()) } else { self.release_all().await }
     }
 
     /// No call is served meanwhile, since the body must not get an answer that only home could have given rightly.

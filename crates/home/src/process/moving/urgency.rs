@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use roam_abi::cpu::signal_bit;
+use roam_abi::waits;
 use roam_image::precopy::FULL_SPEED;
 use roam_os::procfs::Fields;
 use roam_protocol::Pid;
@@ -19,8 +20,10 @@ use super::transit::Mode;
 use crate::process::Process;
 use crate::process::life::deaths::FatalSignal;
 use crate::process::serving::signals::may_dump_core;
+use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::trace::disposition::Action;
+use crate::trace::interrupted::Interrupted;
 
 /// A freeze that is shorter than this is never given up. A loss is known after 7 s, and has to be seen after 10.
 const SHORT_FREEZE: Duration = Duration::from_secs(1);
@@ -149,6 +152,28 @@ impl Process {
         if self.role.is_native() {
             self.end_vfork_for_signal();
         }
+    }
+
+    /// For a process whose move is over, and that is still parked. Returns true if it is dealt a fatal signal that came meanwhile,
+    /// and must not be put back into its call: that would take input which was sent after the signal. For one with several
+    /// threads, see `dies_at_trap`.
+    pub fn dies_on_return(&mut self) -> bool {
+        // A call with a mask of its own may be keeping the signal off.
+        let waits_at_file = |thread: &Thread| {
+            thread.interrupted.is_some_and(|Interrupted { call, descriptor, .. }| {
+                descriptor.is_some() && waits::mask_argument(call.nr, &call.args).is_none()
+            })
+        };
+        let may_die = self.role.is_native()
+            && self.threads.len() == 1
+            && self.threads.values().all(waits_at_file)
+            && self.program.spent_handlers.is_empty()
+            && !(self.catch_up.is_under_way() || self.is_behind_for(Action::Terminate));
+        let fatal = if may_die { self.pending_signals().fatal } else { 0 };
+        if fatal != 0 {
+            self.fatal_signal.get_or_insert(FatalSignal(self.pid, fatal.trailing_zeros() as i32 + 1));
+        }
+        fatal != 0
     }
 
     /// Only SIGKILL ends that wait at home. It is sent once the process's parent is ready to be shown the true status.
