@@ -7,4 +7,8 @@ That gives the new length or mode, and the process ends with status 0. Without t
 
 **Cause.** For `Part::Times`, `OwedFindings::settle` compares only the length, and `Status::is_resized_from` does so only if the inode is the same.
 
-**Open.** `tests/cases/rewound-utime-hides-swap` shows it. It fails at 1505b09d too.
+**Fix.** After its own change of times, all of the status but the times is still owed. After a change of an extended attribute, or of both times and rights, the mode and the owners are waived too.
+
+**Cost.** Another's rename, `chmod` or `link` now ends such a process, as it does any other.
+
+**Test.** `tests/cases/rewound-utime-hides-swap`. It fails at 1505b09d too.

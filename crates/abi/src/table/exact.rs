@@ -226,10 +226,9 @@ impl Status {
         Some(Self { device, inode, mode, owners: at(offset!(st_uid, stx_uid))?, contents })
     }
 
-    /// Whether it is of the same file, and has another length.
-    pub fn is_resized_from(self, before: Self) -> bool {
-        let len = |status: Self| status.contents.map(|it| it.len);
-        (self.device, self.inode) == (before.device, before.inode) && len(self) != len(before)
+    /// What no `utimensat` changes.
+    pub fn without_times(self) -> Self {
+        Self { contents: self.contents.map(|it| Contents { times: Default::default(), ..it }), ..self }
     }
 
     /// What no `chmod` or `chown` changes.

@@ -212,8 +212,11 @@ impl OwedFindings {
         let waived = |now: Status| Some((now, *self.waived.get(&Identity { device: now.device, inode: now.inode })?));
         match (before, status.and_then(waived)) {
             (Finding::File(Some(before)), Some((now, Part::Rights))) => before.without_rights() == now.without_rights(),
-            (Finding::File(Some(before)), Some((now, Part::Times))) => !now.is_resized_from(before),
-            (_, Some((_, Part::Times | Part::Bytes))) => true,
+            (Finding::File(Some(before)), Some((now, Part::Times))) => before.without_times() == now.without_times(),
+            (Finding::File(Some(before)), Some((now, Part::Attributes))) => {
+                before.without_times().without_rights() == now.without_times().without_rights()
+            }
+            (_, Some((_, Part::Bytes))) => true,
             _ => before == Finding::File(status),
         }
     }
@@ -232,7 +235,7 @@ impl OwedFindings {
 
     pub fn waive(&mut self, file: Identity, part: Part) {
         if let Some(most) = self.waived.get_mut(&file) {
-            *most = part.max(*most);
+            *most = if part == *most { part } else { part.max(*most).max(Part::Attributes) };
         } else if !self.is_empty() && self.waived.len() < 2 * MOST_PATHS {
             self.waived.insert(file, part);
         }

@@ -56,11 +56,13 @@ pub struct OwedRead {
     pub until: Option<u64>,
 }
 
-/// What a process changes of a file. Each can change all of its status that those before it can.
+/// What a process changes of a file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     Rights,
     Times,
+    /// Both of those. An extended attribute can hold rights.
+    Attributes,
     Bytes,
 }
 
@@ -100,7 +102,7 @@ impl OwedInputs {
         self.findings.waive(file, part);
         match part {
             Part::Rights => return,
-            Part::Times => self.mapped.waive_times(file),
+            Part::Times | Part::Attributes => self.mapped.waive_times(file),
             Part::Bytes => self.mapped.waive(file),
         }
         self.reads.retain(|read| read.version.identity != file);
