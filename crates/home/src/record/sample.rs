@@ -64,6 +64,7 @@ impl Record {
             Some(last) if last.reads == reads => last.library_bytes,
             _ => file_bytes.unwrap_or(0),
         };
+        let staying_bytes = self.untouched_file_bytes();
         let sample = Sample {
             reads,
             library_bytes,
@@ -73,7 +74,8 @@ impl Record {
             cpu,
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
             faults: stat.as_ref().map_or(0, Stat::minor_faults).saturating_add(away.minor_faults),
-            resident_bytes: stat.as_ref().map_or(0, Stat::resident_bytes) + self.untouched_file_bytes(),
+            resident_bytes: stat.as_ref().map_or(0, Stat::resident_bytes) + staying_bytes,
+            staying_bytes: Some(staying_bytes),
             runnable: if is_job_stopped { 0 } else { runnable },
             io_calls,
             io_bytes,

@@ -58,6 +58,8 @@ pub(super) struct Meter {
     forks_in_window: u32,
     /// The memory that it had from its parent. `None` until a fork's first sample.
     inherited_bytes: Option<u64>,
+    /// That of its last sample at home.
+    staying_bytes: u64,
 }
 
 impl Meter {
@@ -93,6 +95,7 @@ impl Meter {
             window: last,
             forks_in_window: 0,
             inherited_bytes: None,
+            staying_bytes: 0,
         }
     }
 
@@ -116,6 +119,7 @@ impl Meter {
     pub fn observe(&mut self, sample: Sample, core_fraction: Option<f32>) {
         let faulted_bytes = sample.faults.saturating_mul(PAGE_BYTES);
         self.inherited_bytes.get_or_insert(sample.resident_bytes.saturating_sub(faulted_bytes));
+        self.staying_bytes = sample.staying_bytes.unwrap_or(self.staying_bytes);
         self.observe_calls(sample);
         self.pledge.observe(&self.last, &sample);
         self.call.observe(&self.last, &sample);
@@ -229,6 +233,16 @@ impl Meter {
 
     pub fn resident_bytes(&self) -> u64 {
         self.last.resident_bytes
+    }
+
+    /// The part of that which a move takes along.
+    pub fn movable_bytes(&self) -> u64 {
+        self.last.resident_bytes.saturating_sub(self.last.staying_bytes.unwrap_or(0))
+    }
+
+    /// What no longer counts as its memory, as it has stayed at home.
+    pub fn left_bytes(&self) -> u64 {
+        if self.last.staying_bytes.is_some() { 0 } else { self.staying_bytes }
     }
 
     pub fn untouched_bytes(&self) -> u64 {

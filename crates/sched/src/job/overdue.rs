@@ -58,16 +58,21 @@ pub(super) struct Review<'a> {
     pub orders: &'a mut Vec<Order>,
 }
 
-/// What a process has, has allocated, or has been said by its user to need.
+/// What a process would bring along, has allocated, or has been said by its user to need.
 pub(super) fn bytes_to_try(process: &Process, kinds: &Kinds) -> u64 {
+    bytes_to_try_with(process.meter.movable_bytes(), process, kinds)
+}
+
+/// The same in a place where it would have `bytes` to begin with.
+fn bytes_to_try_with(bytes: u64, process: &Process, kinds: &Kinds) -> u64 {
     let meter = &process.meter;
     // One that was stopped as it grew would not get far in the little room that is enough for others.
     let was_growing = meter.is_paused() || process.has_outgrown_host || process.held_for() == Some(Reason::Memory);
     // An allocation that ended a newborn's turn may hardly be used, and nothing else would ever let it go on.
     let is_untried = process.held_for() == Some(Reason::Newborn) && process.turn.last.is_some();
     let pledged_bytes = if is_untried { 0 } else { meter.pledge.bytes() };
-    let room_bytes = pledged_bytes.max(if was_growing { meter.own_bytes() / 4 } else { 0 });
-    meter.resident_bytes().saturating_add(room_bytes.max(ROOM_TO_RUN_BYTES)).max(kinds.stated_bytes)
+    let room_bytes = pledged_bytes.max(if was_growing { meter.own_bytes().min(bytes) / 4 } else { 0 });
+    bytes.saturating_add(room_bytes.max(ROOM_TO_RUN_BYTES)).max(kinds.stated_bytes)
 }
 
 impl Overdue {
@@ -209,11 +214,13 @@ impl Review<'_> {
 
     fn may_try(&self, process: &Process, place: &Destination) -> bool {
         let site = &self.sites[place];
+        let bytes = if *place == Destination::Home { process.meter.resident_bytes() } else { process.bytes_at(place) };
         let (can_get_there, bytes_there) = match process.place == *place {
-            true => (process.held_for().is_some(), process.meter.resident_bytes()),
+            true => (process.held_for().is_some(), bytes),
             false => (self.may_leave(process) && self.can_receive(process, place), 0),
         };
-        let has_memory = site.unused_bytes().saturating_add(bytes_there) >= bytes_to_try(process, &self.table.kinds);
+        let has_memory =
+            site.unused_bytes().saturating_add(bytes_there) >= bytes_to_try_with(bytes, process, &self.table.kinds);
         // Callers come back at random, so even a crowd of them seems to leave a core now and then.
         let crowding = |site: &Site, more: f32| (site.usage.seats + more) / site.real_cores().max(f32::EPSILON);
         let is_roomier = process.lacks_room()

@@ -276,7 +276,11 @@ impl Process {
 
     /// The memory that it has in a place, or would bring there. At home its family's is there in any case.
     pub fn bytes_at(&self, place: &Destination) -> u64 {
-        if *place == Destination::Home && self.is_home() { self.meter.own_bytes() } else { self.meter.resident_bytes() }
+        match place {
+            Destination::Home if self.is_home() => self.meter.own_bytes(),
+            Destination::Home => self.meter.resident_bytes(),
+            Destination::Node(_) => self.meter.movable_bytes(),
+        }
     }
 
     /// What it would bring home, and fill there with the call that it has to make.
@@ -286,13 +290,23 @@ impl Process {
 
     /// What it is expected to add to that. One that its host had to pause is far from done.
     pub fn growth_bytes(&self, kinds: &Kinds) -> u64 {
+        self.growth_beyond(self.meter.own_bytes(), kinds)
+    }
+
+    /// The same where it is. Its siblings' size includes their files, and a guest's own are at home.
+    pub fn growth_in_place_bytes(&self, kinds: &Kinds) -> u64 {
+        let left_bytes = if self.is_home() { 0 } else { self.meter.left_bytes() };
+        self.growth_beyond(self.meter.own_bytes().saturating_add(left_bytes), kinds)
+    }
+
+    fn growth_beyond(&self, bytes: u64, kinds: &Kinds) -> u64 {
         let like_siblings = if self.starts_own_kind { 0 } else { kinds[self.kind].bytes };
         let expected = if self.is_on_trial { like_siblings.min(kinds.stated_bytes) } else { like_siblings };
         let least = if self.meter.is_paused() { self.meter.own_bytes() / 4 } else { 0 };
-        expected.saturating_sub(self.meter.own_bytes()).max(least)
+        expected.saturating_sub(bytes).max(least)
     }
 
-    /// The same, as far as it should keep the process from a place. A wrong guess there costs a pause and another move.
+    /// Its growth, as far as it should keep the process from a place. A wrong guess there costs a pause and another move.
     pub fn likely_growth_bytes(&self, kinds: &Kinds) -> u64 {
         if self.meter.is_full_grown() { 0 } else { self.growth_bytes(kinds) }
     }
@@ -326,7 +340,7 @@ impl Process {
 
     /// What its move has to send, besides what its family has in common.
     pub fn image_bytes(&self) -> u64 {
-        let bytes = self.meter.own_bytes();
+        let bytes = self.meter.own_bytes().min(self.meter.movable_bytes());
         // Much of what a start leaves is libraries, which hosts have, and tables of pointers, which compress well.
         // A young fork has copied whole pages for small changes, and only those travel.
         let is_young_fork = self.kind.is_forked() && self.is_home() && bytes <= 2 * SMALL_IMAGE_BYTES;

@@ -332,7 +332,7 @@ impl Refill<'_> {
 
     fn break_stall(&mut self, waiting: Waiting, phase: Phase) -> bool {
         let process = &self.table.processes[&waiting.birth];
-        let bytes = self.size(process).bytes;
+        let bytes = process.meter.resident_bytes().saturating_add(process.likely_growth_bytes(&self.table.kinds));
         let Some(urgency) = self.stall.allows(bytes) else { return false };
         let Some(place) = self.urgent_place(process, waiting.reason, phase, urgency) else { return false };
         self.stall.spend(bytes);
@@ -561,7 +561,7 @@ impl Refill<'_> {
         let (kinds, widest) = (&self.table.kinds, self.outlook.host_cores.max(1));
         Size {
             cores: (process.threads(kinds) as u32).min(widest),
-            bytes: process.meter.resident_bytes().saturating_add(process.likely_growth_bytes(kinds)),
+            bytes: process.meter.movable_bytes().saturating_add(process.likely_growth_bytes(kinds)),
         }
     }
 

@@ -12,6 +12,8 @@ pub struct Sample {
     pub system: Duration,
     pub faults: u64,
     pub resident_bytes: u64,
+    /// At home: the part of that which is in files that it has allocated, and which no move takes along.
+    pub staying_bytes: Option<u64>,
     /// Its threads that are running, or waiting for a core.
     pub runnable: u32,
     /// The reads and writes that home has made, or would have to make, and their bytes.

@@ -188,9 +188,10 @@ impl Usage {
             // One that is bound for home leaves its place to a sibling.
             self.disk_bytes = self.disk_bytes.saturating_add(if process.needs_home { 0 } else { disk_bytes });
         } else if process.is_busy() || (process.role == Role::OnProbation && process.is_running()) {
-            self.growth_bytes = self.growth_bytes.saturating_add(process.growth_bytes(kinds));
+            self.growth_bytes = self.growth_bytes.saturating_add(process.growth_in_place_bytes(kinds));
         } else if process.role == Role::Worker && process.is_running() {
-            self.sleepers_growth_bytes = self.sleepers_growth_bytes.saturating_add(process.growth_bytes(kinds));
+            self.sleepers_growth_bytes =
+                self.sleepers_growth_bytes.saturating_add(process.growth_in_place_bytes(kinds));
         }
     }
 

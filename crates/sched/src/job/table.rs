@@ -431,7 +431,7 @@ impl Table {
         if parent.role != Role::Worker || parent.has_many_children() {
             parent.role = Role::Parent;
         }
-        (parent.kind, parent.meter.resident_bytes())
+        (parent.kind, parent.meter.movable_bytes())
     }
 
     fn admit(&mut self, now: Duration, birth: Option<Birth>, mut process: Process) {
