@@ -6,10 +6,14 @@ Found by a model testing the operator's tools, at 06973583. It breaks T8 and M16
 A node cannot write in `/run/roam`, as in a container with a read-only root, and its `socket` is elsewhere. The daemon runs and `roam doctor` passes. Each runner ends with "listening for a shutdown: Read-only file system".
 
 ## Cause
-The runners' sockets for a shutdown used to lie beside `socket`. They are now always in `/run/roam/daemon.runners` (`net/src/local/last_call.rs`), so that they outlast a change of that setting. Nothing checks that folder.
+The runners' sockets for a shutdown used to lie beside `socket`. They were then always in `/run/roam/daemon.runners` (`net/src/local/last_call.rs`), so that they outlast a change of that setting.
 
 ## Fix
-None yet. One to try: check the folder with the settings, or fall back to one beside `socket`.
+Only where that folder is read-only, a runner listens beside `socket` again. `roam drain --shutdown` looks in both places. It takes `socket` from `$ROAM_SOCKET`,
+or from the settings if the folder is read-only. It does not read them otherwise, since their disk may hang.
+
+## What is left
+On such a host, a shutdown misses the runners from before a restart that changed `socket`.
 
 ## Test
-`tests/cases/read-only-run-takes-no-guest`, expected to fail.
+`tests/cases/read-only-run-takes-no-guest`.

@@ -109,11 +109,15 @@ pub fn nodes_within(patience: Duration) -> Result<Vec<NodeRow>> {
     answer.recv_timeout(patience).ok().with_context(silence)?
 }
 
+pub fn socket_in_variable() -> Option<PathBuf> {
+    std::env::var_os("ROAM_SOCKET").map(PathBuf::from)
+}
+
 /// Returns the path too. The settings come last, since their disk may hang, and no daemon may have taken them up.
 fn try_to_connect() -> (io::Result<UnixStream>, PathBuf) {
     let attempt = |path: PathBuf| (UnixStream::connect(&path), path);
-    if let Some(path) = std::env::var_os("ROAM_SOCKET") {
-        return attempt(path.into());
+    if let Some(path) = socket_in_variable() {
+        return attempt(path);
     }
     let usual = attempt(roam_daemon::DEFAULT_SOCKET.into());
     let try_next = |last: (io::Result<UnixStream>, PathBuf), find: fn() -> Option<PathBuf>| {

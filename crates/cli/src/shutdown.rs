@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use roam_net::local::last_call::{self, Stake};
 use roam_protocol::local::Request;
 
-use crate::client::{Client, DaemonAway};
+use crate::client::{self, Client, DaemonAway};
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// A shutdown waits this long for a sign that guests are leaving, and for a daemon that hangs.
@@ -23,6 +23,8 @@ pub fn vacate() -> Result<()> {
     let (sender, answers) = mpsc::channel();
     std::thread::spawn(move || tell_each_daemon(&sender));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // The disk with the settings may hang, so they are read only if runners cannot be found without them.
+    let socket = client::socket_in_variable().or_else(|| last_call::is_read_only().then(roam_daemon::named_socket)?);
     let began = Instant::now();
     let (mut is_closed, mut last_sign, mut fewest) = (false, began, (u64::MAX, began));
     loop {
@@ -30,7 +32,7 @@ pub fn vacate() -> Result<()> {
             answer.or_else(|error| if error.is::<DaemonAway>() { Ok(()) } else { Err(error) })?;
             is_closed = true;
         }
-        let stakes = runtime.block_on(last_call::give()).context("telling the guests")?;
+        let stakes = runtime.block_on(last_call::give(socket.as_deref())).context("telling the guests")?;
         let sum = |part: fn(&Stake) -> u64| stakes.iter().map(part).sum::<u64>();
         let (guests, images, now) = (sum(|stake| stake.guests), sum(|stake| stake.images), Instant::now());
         if guests + images > 0 {

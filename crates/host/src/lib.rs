@@ -60,7 +60,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         tokio::task::spawn_local(unattended::watch_owners_memory(runner.clone()));
         // A replay under home's own runner shares home's fate.
         if !runner.is_at_home() {
-            let door = Door::open().context("listening for a shutdown")?;
+            let door = Door::open(&runner.spec.node.daemon_socket).context("listening for a shutdown")?;
             tokio::task::spawn_local(links.clone().answer_last_calls(door));
         }
         let serve = async {
