@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 274 | 102 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 282 | 111 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -109,11 +109,14 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [advice-in-return](bugs/advice-in-return.md) | mended | `tests/cases/advice-in-return` |
 | [alarm-in-cut](bugs/alarm-in-cut.md) | mended | `tests/cases/alarm-in-cut` |
 | [alarm-just-before-timeout](bugs/alarm-just-before-timeout.md) | open | `tests/cases/alarm-just-before-timeout` |
+| [alarm-slept-through-in-cut](bugs/alarm-slept-through-in-cut.md) | open | `tests/cases/alarm-slept-through-in-cut` |
 | [allocation-awaits-body](bugs/allocation-awaits-body.md) | mended | `tests/cases/allocation-awaits-body` |
 | [allocation-awaits-reserve](bugs/allocation-brings-death.md) | open | `tests/cases/allocation-awaits-reserve` |
 | [allocation-brings-death](bugs/allocation-brings-death.md) | mended | `tests/cases/allocation-brings-death` |
+| [allocator-stays-home](bugs/allocator-stays-home.md) | mended | `tests/cases/allocator-stays-home` |
 | [appending-write-to-server](bugs/flagged-write-cut-short.md) | open | `tests/cases/appending-write-to-server` |
 | [atomic-beside-script](bugs/atomic-beside-script.md) | mended | `tests/programs/regressions/atomic-beside-script.c` |
+| [baseline-change-strands-job](bugs/baseline-change-strands-job.md) | open | `tests/cases/baseline-change-strands-job` |
 | [became-read-only](bugs/became-read-only.md) | mended | `tests/cases/became-read-only` |
 | [blis-thread-count-ignored](bugs/own-thread-count-ignored.md) | mended | `tests/cases/blis-thread-count-ignored` |
 | [born-on-drained-host](bugs/born-on-drained-host.md) | open | `tests/cases/born-on-drained-host` |
@@ -142,6 +145,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [cpu-limit-awaited-twice](bugs/cpu-limit-awaited-twice.md) | mended | `tests/cases/cpu-limit-awaited-twice` |
 | [cpu-limit-stays-away](bugs/cpu-limit-awaited-twice.md) | open | `tests/programs/regressions/cpu-limit-stays-away.c` |
 | [cpu-limit-warns-twice](bugs/cpu-limit-warns-twice.md) | mended | `tests/cases/cpu-limit-warns-twice` |
+| [cpus-outside-cpuset](bugs/cpus-outside-cpuset.md) | open | `tests/cases/cpus-outside-cpuset` |
 | [cpus-upset-pytorch](bugs/cpus-upset-pytorch.md) | mended | `tests/cases/cpus-upset-pytorch` |
 | [ctrl-c-becomes-broken-pipe](bugs/ctrl-c-becomes-broken-pipe.md) | mended | `tests/cases/ctrl-c-becomes-broken-pipe` |
 | [ctrl-c-behind-hung-siblings](bugs/ctrl-c-behind-hung-siblings.md) | mended | `tests/cases/ctrl-c-behind-hung-siblings` |
@@ -154,6 +158,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [data-unspread-without-bpf](bugs/unspread-without-bpf.md) | open | `tests/cases/data-unspread-without-bpf` |
 | [deleted-input-closed-soon](bugs/deleted-input-lingers.md) | mended | `tests/cases/deleted-input-closed-soon` |
 | [deleted-input-lingers](bugs/deleted-input-lingers.md) | open | `tests/cases/deleted-input-lingers` |
+| [detached-worker-dies](bugs/detached-worker-dies.md) | open | `tests/cases/detached-worker-dies` |
 | [directed-job-stays-off](bugs/directed-job-stays-off.md) | open | `tests/cases/directed-job-stays-off` |
 | [doctor-misses-answer-ports](bugs/doctor-misses-answer-ports.md) | mended | `tests/cases/doctor-misses-answer-ports` |
 | [doctor-passes-wrong-settings](bugs/doctor-passes-wrong-settings.md) | mended | `tests/cases/doctor-passes-wrong-settings` |
@@ -194,6 +199,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [guests-hidden-after-upgrade](bugs/guests-hidden-after-upgrade.md) | open | `tests/cases/guests-hidden-after-upgrade` |
 | [handler-cuts-device-read](bugs/handler-cuts-device-read.md) | mended | `tests/programs/regressions/handler-cuts-device-read.c` |
 | [handler-fails-ready-calls](bugs/handler-fails-ready-calls.md) | mended | `tests/cases/handler-fails-ready-calls` |
+| [handler-in-return-overtaken](bugs/handler-in-return-overtaken.md) | open | `tests/cases/handler-in-return-overtaken` |
 | [handler-keeps-target](bugs/ctrl-c-misses-redirected-command.md) | open | `tests/cases/handler-keeps-target` |
 | [harmless-filter-pins](bugs/harmless-filter-pins.md) | mended | `tests/cases/harmless-filter-pins` |
 | [heir-reads-commands](bugs/heir-reads-commands.md) | mended | `tests/cases/heir-reads-commands` |
@@ -215,7 +221,8 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
 | [kill-misses-shells-command](bugs/kill-misses-shells-command.md) | open | `tests/cases/kill-misses-shells-command` |
-| [killed-in-return-takes-input](bugs/killed-in-return-takes-input.md) | open | `tests/cases/killed-in-return-takes-input` |
+| [killed-in-return-takes-input](bugs/killed-in-return-takes-input.md) | mended | `tests/cases/killed-in-return-takes-input` |
+| [killpg-misses-held-worker](bugs/killpg-misses-held-worker.md) | open | `tests/cases/killpg-misses-held-worker` |
 | [large-guest-allocates](bugs/filled-inside-call.md) | mended | `tests/cases/large-guest-allocates` |
 | [large-private-map-kills](bugs/large-private-map-kills.md) | open | `tests/cases/large-private-map-kills` |
 | [large-waiter-recalled](bugs/waiter-killed-at-home.md) | open | `tests/cases/large-waiter-recalled` |
@@ -269,11 +276,13 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [more-cores-than-cpus](bugs/topology-not-copied.md) | open | `tests/cases/more-cores-than-cpus` |
 | [move-undoes-requeue](bugs/move-undoes-requeue.md) | open | `tests/cases/move-undoes-requeue` |
 | [moved-cuts-linger](bugs/moved-cuts-linger.md) | mended | `tests/cases/moved-cuts-linger` |
+| [moved-identity-expires-job](bugs/moved-identity-expires-job.md) | open | `tests/cases/moved-identity-expires-job` |
 | [moved-in-fifo-open](bugs/moved-in-fifo-open.md) | mended | `tests/cases/moved-in-fifo-open` |
 | [moved-in-populate](bugs/populated-map-kills.md) | mended | `tests/cases/moved-in-populate` |
 | [moved-loses-message](bugs/moved-loses-message.md) | mended | `tests/cases/moved-loses-message` |
 | [moved-read-skips-call](bugs/moved-read-skips-call.md) | mended | named in its file |
 | [moved-state-ends-job](bugs/moved-state-ends-job.md) | mended | `tests/cases/moved-state-ends-job` |
+| [moved-state-forgets-loss](bugs/moved-state-forgets-loss.md) | open | `tests/cases/moved-state-forgets-loss` |
 | [moved-state-undrains](bugs/moved-state-undrains.md) | mended | `tests/cases/moved-state-undrains` |
 | [name-twice-after-restore](bugs/name-twice-after-restore.md) | mended | `tests/cases/name-twice-after-restore` |
 | [name-twice-among-many](bugs/name-twice-among-many.md) | mended | `tests/cases/name-twice-among-many` |
@@ -288,7 +297,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [old-address-taken](bugs/old-address-taken.md) | mended | `tests/cases/old-address-taken` |
 | [old-daemon-keeps-names](bugs/old-daemon-keeps-names.md) | mended | `tests/cases/old-daemon-keeps-names` |
 | [old-names-after-refounding](bugs/old-names-after-refounding.md) | mended | `tests/cases/old-names-after-refounding` |
-| [old-roster-keeps-names](bugs/old-roster-keeps-names.md) | open | `tests/cases/old-roster-keeps-names` |
+| [old-roster-keeps-names](bugs/old-roster-keeps-names.md) | mended | `tests/cases/old-roster-keeps-names` |
 | [one-use-handler-at-image](bugs/one-use-handler-at-image.md) | mended | `tests/cases/one-use-handler-at-image` |
 | [outgrown-part-without-daemon](bugs/growth-without-daemon.md) | open | `tests/cases/outgrown-part-without-daemon` |
 | [own-groups-miss-interrupt](bugs/own-groups-miss-interrupt.md) | open | `tests/cases/own-groups-miss-interrupt` |
@@ -310,6 +319,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [quick-owner-without-daemon](bugs/owner-without-daemon.md) | open | `tests/cases/quick-owner-without-daemon` |
 | [random-threads-differ](bugs/random-threads-differ.md) | open | none |
 | [random-under-timer](bugs/random-under-timer.md) | mended | `tests/cases/random-under-timer` |
+| [read-only-run-takes-no-guest](bugs/read-only-run-takes-no-guest.md) | mended | `tests/cases/read-only-run-takes-no-guest` |
 | [read-only-second-link](bugs/read-only-second-link.md) | mended | `tests/cases/read-only-second-link` |
 | [read-over-own-vectors](bugs/read-over-own-vectors.md) | mended | `tests/programs/regressions/read-over-own-vectors.c` |
 | [read-past-mapped-end](bugs/read-past-mapped-end.md) | mended | `tests/cases/read-past-mapped-end` |
@@ -318,11 +328,15 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [reading-pool-stays-home](bugs/reading-pool-stays-home.md) | mended | `tests/cases/reading-pool-stays-home` |
 | [real-time-kill-after-upgrade](bugs/kill-after-upgrade.md) | open | `tests/cases/real-time-kill-after-upgrade` |
 | [recalled-at-queue](bugs/stand-in-at-new-pipe.md) | open | `tests/cases/recalled-at-queue` |
+| [recovered-waiter-stalls](bugs/recovered-waiter-stalls.md) | open | `tests/cases/recovered-waiter-stalls` |
 | [recovery-after-upgrade](bugs/recovery-after-upgrade.md) | mended | `tests/cases/recovery-after-upgrade` |
 | [recovery-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | open | `tests/cases/recovery-undoes-requeue` |
 | [refused-lock-waits](bugs/refused-lock-waits.md) | mended | `tests/cases/refused-lock-waits` |
 | [refused-socket-hides-daemon](bugs/refused-socket-hides-daemon.md) | mended | `tests/cases/refused-socket-hides-daemon` |
+| [release-guest-lost-in-restart](bugs/release-guest-lost-in-restart.md) | mended | `tests/cases/release-guest-lost-in-restart` |
+| [reload-fails-move](bugs/reload-fails-move.md) | open | `tests/cases/reload-fails-move` |
 | [reload-hides-refusal](bugs/reload-hides-refusal.md) | mended | `tests/cases/reload-hides-refusal` |
+| [reload-hides-silent-job](bugs/reload-hides-silent-job.md) | open | `tests/cases/reload-hides-silent-job` |
 | [reload-in-shutdown](bugs/reload-in-shutdown.md) | mended | `tests/cases/reload-in-shutdown` |
 | [reload-loses-metrics](bugs/reload-loses-metrics.md) | mended | `tests/cases/reload-loses-metrics` |
 | [reload-moves-socket](bugs/reload-moves-socket.md) | mended | `tests/cases/reload-moves-socket` |
@@ -342,6 +356,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [restored-doctor-passes](bugs/restored-doctor-passes.md) | mended | `tests/cases/restored-doctor-passes` |
 | [restored-under-daemon](bugs/restored-under-daemon.md) | mended | `tests/cases/restored-under-daemon` |
 | [restriction-outlives-exec](bugs/filter-ignored-away.md) | mended | `tests/cases/restriction-outlives-exec` |
+| [return-shortens-timeout](bugs/return-shortens-timeout.md) | mended | `tests/cases/return-shortens-timeout` |
 | [return-to-filled-tmpfs](bugs/return-to-filled-tmpfs.md) | open | `tests/cases/return-to-filled-tmpfs` |
 | [return-to-full-tmpfs](bugs/return-to-full-tmpfs.md) | mended | `tests/cases/return-to-full-tmpfs` |
 | [revoke-hits-old-key](bugs/revoke-hits-old-key.md) | mended | `tests/cases/revoke-hits-old-key` |
@@ -368,7 +383,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-later-holder](bugs/rewound-later-holder.md) | mended | `tests/cases/rewound-later-holder` |
 | [rewound-later-length](bugs/rewound-later-length.md) | mended | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |
-| [rewound-miss-taken-back](bugs/rewound-miss-taken-back.md) | open | `tests/cases/rewound-miss-taken-back` |
+| [rewound-miss-taken-back](bugs/rewound-miss-taken-back.md) | mended | `tests/cases/rewound-miss-taken-back` |
 | [rewound-miss-unowed](bugs/rewound-miss-unowed.md) | open | `tests/cases/rewound-miss-unowed` |
 | [rewound-opener-at-home](bugs/rewound-opener-at-home.md) | open | `tests/cases/rewound-opener-at-home` |
 | [rewound-other-answer](bugs/rewound-other-answer.md) | mended | `tests/cases/rewound-other-answer` |
@@ -390,7 +405,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-shared-output](bugs/rewound-shared-output.md) | mended | `tests/cases/rewound-shared-output` |
 | [rewound-stored-file-grows](bugs/rewound-stored-file-grows.md) | mended | `tests/cases/rewound-stored-file-grows` |
 | [rewound-stored-file-written](bugs/rewound-stored-file-written.md) | open | `tests/cases/rewound-stored-file-written` |
-| [rewound-utime-hides-swap](bugs/rewound-utime-hides-swap.md) | open | `tests/cases/rewound-utime-hides-swap` |
+| [rewound-utime-hides-swap](bugs/rewound-utime-hides-swap.md) | mended | `tests/cases/rewound-utime-hides-swap` |
 | [rewound-wait-opens-once](bugs/rewound-wait-opens-once.md) | open | `tests/cases/rewound-wait-opens-once` |
 | [rewound-wait-two-flags](bugs/rewound-wait-two-flags.md) | mended | `tests/cases/rewound-wait-two-flags` |
 | [second-kill-crawls](bugs/second-kill-crawls.md) | open | `tests/cases/second-kill-crawls` |
@@ -438,6 +453,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [standing-call-loses-holder](bugs/standing-call-loses-holder.md) | open | `tests/cases/standing-call-loses-holder` |
 | [standing-call-loses-work](bugs/standing-call-loses-work.md) | open | `tests/cases/standing-call-loses-work` |
 | [standing-call-unrewound](bugs/standing-call-unrewound.md) | mended | `tests/cases/standing-call-unrewound` |
+| [statm-lacks-guest](bugs/statm-lacks-guest.md) | open | `tests/cases/statm-lacks-guest` |
 | [stays-on-disk-without-daemon](bugs/stays-on-disk-without-daemon.md) | mended | `tests/cases/stays-on-disk-without-daemon` |
 | [stop-timer-undoes-requeue](bugs/stop-timer-undoes-requeue.md) | mended | `tests/cases/stop-timer-undoes-requeue` |
 | [stuck-on-full-disk](bugs/stuck-on-full-disk.md) | mended | `tests/cases/stuck-on-full-disk` |
@@ -460,6 +476,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [unshare-filter-pins](bugs/harmless-filter-pins.md) | open | `tests/cases/unshare-filter-pins` |
 | [unshared-table-reads-other-file](bugs/unshared-table-reads-other-file.md) | mended | `tests/programs/regressions/unshared-table-reads-other-file.c` |
 | [unspread-without-bpf](bugs/unspread-without-bpf.md) | mended | `tests/cases/unspread-without-bpf` |
+| [upgrade-passes-late-keeper](bugs/upgrade-passes-late-keeper.md) | open | `tests/cases/upgrade-passes-late-keeper` |
 | [users-limits-overlap](bugs/users-limits-overlap.md) | mended | named in its file |
 | [vectored-write-in-pieces](bugs/vectored-write-in-pieces.md) | mended | `tests/cases/vectored-write-in-pieces` |
 | [vfork-child-cpu-clock](bugs/vfork-child-cpu-clock.md) | mended | `tests/programs/regressions/vfork-child-cpu-clock.c` |

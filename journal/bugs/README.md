@@ -75,15 +75,18 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [aimed-signals](aimed-signals.md) | A signal for one thread went to the first |
 | [alarm-in-cut](alarm-in-cut.md) | A timed wait overtakes an alarm in a short cut |
 | [alarm-just-before-timeout](alarm-just-before-timeout.md) | A guest's timed futex wait can return before the handler of an alarm that was due just earlier |
+| [alarm-slept-through-in-cut](alarm-slept-through-in-cut.md) | Some waits sleep through a signal that comes during a cut |
 | [all-hosts-crash](all-hosts-crash.md) | When all other nodes crash, home waits as if it were cut off |
 | [allocation-awaits-body](allocation-awaits-body.md) | A guest's `fallocate` waits for room for the whole guest |
 | [allocation-brings-death](allocation-brings-death.md) | A guest is killed at home for an `fallocate` |
+| [allocator-stays-home](allocator-stays-home.md) | A small process with a large file in memory never leaves |
 | [answer-across-shared-edge](answer-across-shared-edge.md) | A buffer that ended in shared memory gave EFAULT |
 | [any-address-setting](any-address-setting.md) | A node with `address = "0.0.0.0"` got no work |
 | [asan-confined](asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
 | [asan-loses-output](asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
 | [atomic-beside-script](atomic-beside-script.md) | An instruction on shared memory gives a wrong value |
 | [attach-in-return](attach-in-return.md) | Pages on their way home landed in a System V segment |
+| [baseline-change-strands-job](baseline-change-strands-job.md) | A change of `baseline` takes hosts away from running jobs |
 | [became-read-only](became-read-only.md) | `access` for writing stayed true after a file system had become read-only |
 | [begun-on-full-disk](begun-on-full-disk.md) | A job that began on a full disk was never recorded |
 | [big-call-kills](big-call-kills.md) | A large write or read killed a guest on a host with little free memory |
@@ -164,6 +167,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [cpu-limit-warns-twice](cpu-limit-warns-twice.md) | SIGXCPU comes twice after a stay away |
 | [cpu-timer-sender](cpu-timer-sender.md) | The signal of a CPU timer seemed to come from another process |
 | [cpu-timer-twice](cpu-timer-twice.md) | A one-shot CPU timer fired twice |
+| [cpus-outside-cpuset](cpus-outside-cpuset.md) | Under `--cpus`, `mpirun` finds no CPU in a narrow cpuset |
 | [cpus-upset-pytorch](cpus-upset-pytorch.md) | The thread counts that `--cpus` sets upset PyTorch and Numba |
 | [cpus-without-cores](cpus-without-cores.md) | The CPUs that `--cpus` adds are in no core, so `lscpu` and a recent GNU parallel miss them |
 | [crash-floods-link](crash-floods-link.md) | A host's crash filled its home's link |
@@ -193,6 +197,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [deleted-input-lingers](deleted-input-lingers.md) | A deleted cached file keeps its room, and its deletion is reported late |
 | [deleted-scratch](deleted-scratch.md) | The keeper held every mapped file until the job ended |
 | [deputy-shows-sockets](deputy-shows-sockets.md) | Two sockets show in the deputy for a moment |
+| [detached-worker-dies](detached-worker-dies.md) | A held worker dies of a signal for a group that it would have left |
 | [direct-read-tail](direct-read-tail.md) | A direct read at a file's end does not fill the rest of its last block |
 | [directed-job-stays-off](directed-job-stays-off.md) | A job with `--on` does not return after a suspend |
 | [doctor-misses-answer-ports](doctor-misses-answer-ports.md) | The doctor misses a firewall on ports 288 to 307 |
@@ -272,6 +277,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [handler-after-ignored](handler-after-ignored.md) | An ignored signal can reach a handler that is set just after it was sent |
 | [handler-cuts-device-read](handler-cuts-device-read.md) | A handler cuts a guest's reads of a device short |
 | [handler-fails-ready-calls](handler-fails-ready-calls.md) | A handler fails a guest's writes to a terminal |
+| [handler-in-return-overtaken](handler-in-return-overtaken.md) | A call overtakes the handler of a signal that came during a move |
 | [handler-in-vdso](handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
 | [harmless-filter-pins](harmless-filter-pins.md) | A filter that no ordinary move touches keeps a job at home |
 | [hashing-test](hashing-test.md) | A test of hashing keepers no longer made them hash |
@@ -351,6 +357,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [killed-in-fork](killed-in-fork.md) | A child was killed with a parent that was making it |
 | [killed-in-return-takes-input](killed-in-return-takes-input.md) | A process that is killed during its return still takes input |
 | [killed-zombie-time](killed-zombie-time.md) | The first thread of a zombie that was killed away lacked its CPU time |
+| [killpg-misses-held-worker](killpg-misses-held-worker.md) | `killpg` misses a held worker that makes its own group |
 | [knock-elsewhere](knock-elsewhere.md) | A member could have a host knock at other addresses |
 | [label-size](label-size.md) | Asking one security module for a label's size failed away |
 | [lagging-logged-time](lagging-logged-time.md) | Under `--recover`, `time()` still turned to the next second 20 ms late |
@@ -442,11 +449,13 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [move-drives-terminal](move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
 | [move-undoes-requeue](move-undoes-requeue.md) | A move undoes a futex requeue |
 | [moved-cuts-linger](moved-cuts-linger.md) | A move ends a lingering close |
+| [moved-identity-expires-job](moved-identity-expires-job.md) | A change of `identity` keeps renewals from running jobs |
 | [moved-in-fifo-open](moved-in-fifo-open.md) | A move hides a process that waits to open a named pipe |
 | [moved-loses-message](moved-loses-message.md) | A move takes a receiver out of its message queue |
 | [moved-read-drops-write](moved-read-drops-write.md) | A write was lost after a move during a read from FUSE |
 | [moved-read-skips-call](moved-read-skips-call.md) | A call was skipped after a move during a read from FUSE |
 | [moved-state-ends-job](moved-state-ends-job.md) | A running job counted as killed once its file had been copied |
+| [moved-state-forgets-loss](moved-state-forgets-loss.md) | A job's losses are forgotten after its state folder has been moved |
 | [moved-state-undrains](moved-state-undrains.md) | A reload that changes `state` ends a drain |
 | [moved-waiter-unrecovered](moved-waiter-unrecovered.md) | A semaphore's waiter that had been moved could not be replayed |
 | [mutual-reach](mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
@@ -535,6 +544,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [read-into-mapping](read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
 | [read-only-loses-to-default](read-only-loses-to-default.md) | A default made a `--read-only` folder writable |
 | [read-only-moved-aside](read-only-moved-aside.md) | A job could move a read-only folder aside |
+| [read-only-run-takes-no-guest](read-only-run-takes-no-guest.md) | A host with a read-only `/run` takes no guest |
 | [read-only-second-link](read-only-second-link.md) | A job could replace the second link on a read-only path |
 | [read-over-own-vectors](read-over-own-vectors.md) | A `readv` over its own vectors went wrong |
 | [read-past-count](read-past-count.md) | A read changed its buffer past its count |
@@ -548,6 +558,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [recalled-writer](recalled-writer.md) | A large parent whose writable mapping was stale saw a lost child late |
 | [receipt-in-pieces](receipt-in-pieces.md) | The rest of a `recvmsg` with control messages does not always end as the whole call would |
 | [recovered-cpu-time](recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
+| [recovered-waiter-stalls](recovered-waiter-stalls.md) | A waiter that is recovered at home stops growing |
 | [recovery-after-upgrade](recovery-after-upgrade.md) | After a restart into another protocol, a lost process neither recovers nor ends |
 | [recovery-at-drained-home](recovery-at-drained-home.md) | A drained home refused its own replays |
 | [recovery-on-full-disk](recovery-on-full-disk.md) | A loss was final while home's disk was full |
@@ -566,8 +577,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rehearsed-own-link](rehearsed-own-link.md) | A rehearsal followed a link to the keeper's descriptors |
 | [release-guest-lost-in-restart](release-guest-lost-in-restart.md) | A restart into this version loses guests of the last release |
 | [reload-awaiting-upgrade](reload-awaiting-upgrade.md) | A reload changed nothing while an upgrade was awaited |
+| [reload-fails-move](reload-fails-move.md) | A reload makes a long `roam move` fail |
 | [reload-forgets-long-job](reload-forgets-long-job.md) | A reload made a long job the first to be forgotten |
 | [reload-hides-refusal](reload-hides-refusal.md) | A reload succeeds with a port that another program has |
+| [reload-hides-silent-job](reload-hides-silent-job.md) | After a reload, `roam ps` leaves out a silent keeper's job without a word |
 | [reload-in-shutdown](reload-in-shutdown.md) | A reload ended a shutdown's wait |
 | [reload-loses-metrics](reload-loses-metrics.md) | A reload accepts a `metrics` address that the machine lacks |
 | [reload-moves-port](reload-moves-port.md) | Keepers called a host's old port |
@@ -628,6 +641,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [restored-under-daemon](restored-under-daemon.md) | A charter that is rolled back under a running daemon stays so |
 | [resumed-receipt-header](resumed-receipt-header.md) | A `recvmsg` that was cut in two left a part of its header wrong |
 | [return-at-limit](return-at-limit.md) | A process at its `ulimit -v` could not come home |
+| [return-shortens-timeout](return-shortens-timeout.md) | A socket's timeout ends early after a return home |
 | [return-to-filled-tmpfs](return-to-filled-tmpfs.md) | A guest cannot come home to a roomy tmpfs that has filled |
 | [return-to-full-tmpfs](return-to-full-tmpfs.md) | A return fails for good if a mapped file is sparse and its tmpfs is full |
 | [return-waits-in-vain](return-waits-in-vain.md) | A return waited for ever for jobs that could make no room |
@@ -782,6 +796,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [starved-on-a-home](starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
 | [starved-thread](starved-thread.md) | A thread at home stood still for good beside many that poll |
 | [stat-breaks-lease](stat-breaks-lease.md) | A guest's `stat` broke a lease |
+| [statm-lacks-guest](statm-lacks-guest.md) | `statm` shows a guest without its memory, to a reader inside its job |
 | [status-without-event](status-without-event.md) | `stat` on a host lacked what inotify does not report |
 | [stays-on-disk-without-daemon](stays-on-disk-without-daemon.md) | Without a daemon, a guest stays on the disk after its owner's need has passed |
 | [steered-notice](steered-notice.md) | A link could lead word of a loss to another terminal |
@@ -855,6 +870,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [unwatched-calls](unwatched-calls.md) | An ignored signal cut short the transfers that no filter showed |
 | [unwoken-futex](unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
 | [unwritten-log-images](unwritten-log-images.md) | A job whose logs cannot be written does not fill its hosts' disks |
+| [upgrade-passes-late-keeper](upgrade-passes-late-keeper.md) | A node switches protocol under a job whose keeper is late |
 | [users-limits-overlap](users-limits-overlap.md) | Users who fill a host get another user's guest killed |
 | [valgrind-killed](valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [vectored-read-kills](vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |

@@ -16,5 +16,9 @@ At 805 MB it stands still, and `roam why` gives no reason. It goes on only when 
 By reading: `end_recovery` leaves a process with such a wait under home's own runner. [The larger limit for waiters](waiter-killed-at-home.md) depends on `is_waiter_at_home`,
 which only `take_over_call` sets, for a call that stands in the image. If the wait began after the image, the replay keeps a guest's grant.
 
+## A fix that was weighed
+Set `is_waiter_at_home` when a replay ends under home's runner. The runner cannot tell such a waiter from any other replay there, and the flag also keeps guests from the disk.
+That would trade this wait for [a death](waiter-killed-for-neighbour.md), so it was not built. Home would have to name the waiters.
+
 ## Test
 `tests/cases/recovered-waiter-stalls`, which is expected to fail.

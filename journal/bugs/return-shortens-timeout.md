@@ -1,6 +1,6 @@
 # A socket's timeout ends early after a return home
 
-Found by CI, in `small_programs::ipc::internet_sockets` under `--shuffle 0`: a timeout of 200 ms ended after 186.
+Found by CI, in `small_programs::ipc::internet_sockets` under `--shuffle 0`: a timeout of 200 ms ended after 186. By reading, f5c7b585 brought it, so no release has it.
 
 ## How it shows
 A guest has just made a call on a socket with `SO_RCVTIMEO` when it is brought home. If a move or an ignored signal then wakes that call, it fails with EAGAIN too soon, by the time since the thread's call before.
