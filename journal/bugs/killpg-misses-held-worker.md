@@ -8,7 +8,7 @@ Launchers take that to mean that the worker has ended. The workers then run with
 
 ## Cause
 A worker is held at its birth, before its `setsid`, and the group does not exist until its first turn. Turns begin after a second and are rationed. No signal reaches the worker, so nothing makes it
-catch up. [detached-worker-dies](detached-worker-dies.md) is the other side of the same delay. A hold that began only after a newborn's first millisecond would mend both for most programs.
+catch up. [detached-worker-dies](detached-worker-dies.md) is the other side of the same delay.
 
 ## Test
 `tests/cases/killpg-misses-held-worker`, which is expected to fail. It failed 8 of 8 runs, with 27 to 33 of 40 groups missing, and 2 of 2 at 1505b09d. It passed 2 of 2 with `CONTROL=1`, which leaves roam out.
