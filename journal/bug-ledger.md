@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 282 | 111 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 282 | 114 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -115,6 +115,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [allocation-brings-death](bugs/allocation-brings-death.md) | mended | `tests/cases/allocation-brings-death` |
 | [allocator-stays-home](bugs/allocator-stays-home.md) | mended | `tests/cases/allocator-stays-home` |
 | [appending-write-to-server](bugs/flagged-write-cut-short.md) | open | `tests/cases/appending-write-to-server` |
+| [arrival-after-drain](bugs/arrival-after-drain.md) | open | `tests/cases/arrival-after-drain` |
 | [atomic-beside-script](bugs/atomic-beside-script.md) | mended | `tests/programs/regressions/atomic-beside-script.c` |
 | [baseline-change-strands-job](bugs/baseline-change-strands-job.md) | open | `tests/cases/baseline-change-strands-job` |
 | [became-read-only](bugs/became-read-only.md) | mended | `tests/cases/became-read-only` |
@@ -207,6 +208,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [held-ignorer-terminated](bugs/held-ignorer-terminated.md) | mended | `tests/cases/held-ignorer-terminated` |
 | [held-reads-later-input](bugs/held-reads-later-input.md) | open | `tests/cases/held-reads-later-input` |
 | [held-takes-other-code](bugs/held-takes-other-code.md) | mended | `tests/cases/held-takes-other-code` |
+| [held-worker-outlives-parent](bugs/held-worker-outlives-parent.md) | open | `tests/cases/held-worker-outlives-parent` |
 | [holders-without-daemon](bugs/holders-without-daemon.md) | mended | `tests/cases/holders-without-daemon` |
 | [hung-folder-stops-node](bugs/hung-folder-stops-node.md) | mended | `tests/cases/hung-folder-stops-node` |
 | [hung-lookup-stops-node](bugs/hung-lookup-stops-node.md) | open | `tests/cases/hung-lookup-stops-node` |
@@ -445,6 +447,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [sparse-map-fills-tmpfs](bugs/sparse-map-fills-tmpfs.md) | mended | `tests/cases/sparse-map-fills-tmpfs` |
 | [sparse-map-takes-room](bugs/sparse-map-fills-tmpfs.md) | open | `tests/cases/sparse-map-takes-room` |
 | [stack-advice-stays](bugs/advice-in-return.md) | mended | `tests/programs/regressions/stack-advice-stays.c` |
+| [stale-evacuation](bugs/stale-evacuation.md) | open | `tests/cases/stale-evacuation` |
 | [stand-in-at-first-move](bugs/stand-in-at-first-move.md) | mended | `tests/cases/stand-in-at-first-move` |
 | [stand-in-at-new-pipe](bugs/stand-in-at-new-pipe.md) | mended | `tests/cases/stand-in-at-new-pipe` |
 | [stand-in-in-shutdown](bugs/stand-in-at-new-pipe.md) | mended | `tests/cases/stand-in-in-shutdown` |

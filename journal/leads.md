@@ -12,11 +12,9 @@ Models saw these while testing other things. None has a case.
 | `copy_file_range` gave a longer count than natively on XFS and Btrfs | under `--on` |
 | Accesses of 16 bytes to shared memory need not be atomic | by reading; none of 25,000 was torn |
 | `address = "127.0.0.1"` isolates a node; moving `state` loses a running job's timeline | once each |
-| `/proc/PID/statm` shows too little for a child that is away | a guess |
 | Starting 4,300 threads takes 1.2 s natively, 18 s at home and over 75 s away | once |
 | A change of `port` on all nodes together splits the cluster | once |
 | A shutdown's order to move still ran after a recovery on another host; a sandbox failed to start during reloads; a `roam run` that exits 125 under a killed daemon is recorded as 137 | once each |
-| `mpirun` and hwloc abort under `--cpus 2` if home's cpuset lacks CPUs 0 and 1 | once |
 | `mmap_24-1` of Open POSIX, glibc's `tst-mutexpi7` and `tst-lchmod`, and git's tests were unfinished at their limits away | once each |
 | U1 of the outside check: 60 of 2,000 processes had begun, where it allows 49 | one of two runs at 1505b09d |
 | A return that is given up may leave the protections of the deputy's shared memory wrong | by reading |
@@ -33,3 +31,11 @@ None of these has a case.
 - Root's `ps e` on a host seems to show a guest's environment. The doctor passes `hosts` with no such node, `confine = ["$HOME"]` and a missing `ca.key`.
 - A user's CPU metrics lacked 14 of 72 s across a reload. A node that changes protocol just after `drain --shutdown` may open again.
 - `roam events --follow` still ends at an upgrade once it has printed some 8,000 losses.
+
+## From the tests at 06973583
+None of these has a case.
+- Ctrl-Z can leave `make -j4` running and its terminal stuck, probably when a child stops before its exec. Of 150 tries, none did natively, 3 under roam and 45 under `--on`. With `-j40`, 17 did natively and 62 under roam.
+- Dask had printed its result but not ended after 60 to 90 s, three times in a crowded lab. Later runs ended.
+- A second signal that overtakes a wait inside a handler overwrites `Overtaken`, so the outer wait may sleep on. A stale order from a shutdown may restart a replay.
+- A child that is forked under home's runner, and then waits, probably has a guest's limit on memory once its parent has gone.
+- Changing `state` with a restart probably drops a drain. Jobs of an older protocol seem to hold no lock against a suspend. `guests_cgroup = "guests/.."` seems to pass the check.

@@ -82,6 +82,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [allocator-stays-home](allocator-stays-home.md) | A small process with a large file in memory never leaves |
 | [answer-across-shared-edge](answer-across-shared-edge.md) | A buffer that ended in shared memory gave EFAULT |
 | [any-address-setting](any-address-setting.md) | A node with `address = "0.0.0.0"` got no work |
+| [arrival-after-drain](arrival-after-drain.md) | A guest arrives long after a drain |
 | [asan-confined](asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
 | [asan-loses-output](asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
 | [atomic-beside-script](atomic-beside-script.md) | An instruction on shared memory gives a wrong value |
@@ -295,6 +296,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [held-state-lock](held-state-lock.md) | Any user could keep the daemon from starting |
 | [held-takes-other-code](held-takes-other-code.md) | A held process takes a kill as SI_QUEUE |
 | [held-with-filter](held-with-filter.md) | A program's own seccomp filter killed it when it was held |
+| [held-worker-outlives-parent](held-worker-outlives-parent.md) | A held worker outlives the parent that it asks to die with |
 | [holders-without-daemon](holders-without-daemon.md) | A replay gave up while the holders of its image had no daemons |
 | [home-filled-at-once](home-filled-at-once.md) | Processes that fill their home at one instant were killed |
 | [host-disk-stall](host-disk-stall.md) | A stalled disk on a healthy host cost a job all its guests there |
@@ -775,6 +777,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [spliced-to-terminal](spliced-to-terminal.md) | A `splice` or `sendfile` into a device came up short |
 | [split-record](split-record.md) | An ignored signal that another thread took split a terminal's record |
 | [stale-cpu-listing](stale-cpu-listing.md) | Fair shares looked unfair in `roam jobs` |
+| [stale-evacuation](stale-evacuation.md) | A shutdown moves a guest off another host |
 | [stale-futex](stale-futex.md) | A futex wait gave EFAULT while its process came home |
 | [stale-mapping](stale-mapping.md) | A file that was written through a mapping kept its old hash |
 | [stale-on-the-way](stale-on-the-way.md) | `MADV_POPULATE_READ` failed during a return |
