@@ -9,6 +9,7 @@
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 __attribute__((target("rdrnd"))) static void await(const char *file, const char *polled) {
@@ -52,6 +53,13 @@ static void *chmod_when_due(void *nothing) {
 static void *set_access_time_when_due(void *nothing) {
     await("due", NULL);
     return utimensat(AT_FDCWD, "input", (struct timespec[]){{0, UTIME_NOW}, {0, UTIME_OMIT}}, 0) ? nothing : rename_when_due(nothing);
+}
+
+// It goes on even where the file system has no such attributes.
+static void *label_when_due(void *nothing) {
+    await("due", NULL);
+    setxattr("input", "user.label", "1", 1, 0);
+    return rename_when_due(nothing);
 }
 
 static void *open_when_due(void *nothing) {
@@ -163,6 +171,7 @@ int main(int count, char **words) {
         case 'K': pthread_create(&(pthread_t){0}, NULL, scratch_when_due, NULL); break;
         case 'Y': pthread_create(&(pthread_t){0}, NULL, chmod_when_due, NULL); break;
         case '3': pthread_create(&(pthread_t){0}, NULL, set_access_time_when_due, NULL); break;
+        case '4': pthread_create(&(pthread_t){0}, NULL, label_when_due, NULL); break;
         case '=': pthread_create(&(pthread_t){0}, NULL, open_when_due, NULL); break;
         case 'C': bad = chmod("input", 0600); break;
         case 'U': bad = unlink("input"); break;
