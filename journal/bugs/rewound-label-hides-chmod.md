@@ -9,5 +9,9 @@ The process then gets the new mode from `stat`, and ends with status 0. Without 
 ## Cause, from reading
 `FileChange::of` takes any `setxattr` for `Part::Attributes`, which waives mode and owners. An access control list changes the mode, but an attribute of `user.` changes only the time of change.
 
+## Fix
+An attribute of `user.` waives only the times. Its cost is that another's chmod now ends such a process by SIGPWR. Any other attribute still hides that, since it may hold rights.
+The first try changed nothing: `Packet::text_at` found only a text at the start of a span, and the name shares the path's.
+
 ## Test
-`tests/cases/rewound-label-hides-chmod`, expected to fail. It failed 8 of 8 runs.
+`tests/cases/rewound-label-hides-chmod`. It failed 8 of 8 runs without the fix.

@@ -245,6 +245,11 @@ impl Process {
         owed.distrust_positions(|descriptor| jumps(nr, args) && descriptor == args[0] as i32);
         let change = FileChange::of(nr, args).filter(|change| change.path.is_some() || !owed.is_empty());
         let Some(FileChange { descriptor, path, part }) = change else { return Ok(()) };
+        let is_label = || match packet {
+            Some(packet) => packet.text_at(1).is_some_and(own_changes::is_label),
+            None => inputs::text_at(tracee, args[1]).is_some_and(|name| own_changes::is_label(name.as_encoded_bytes())),
+        };
+        let part = if part == Part::Attributes && is_label() { Part::Times } else { part };
         let path = path.and_then(|at| match packet {
             Some(packet) => inputs::from_root(tracee, args, descriptor, packet.text_at(at)?),
             None => inputs::whole_path(tracee, args, descriptor, at),

@@ -49,6 +49,11 @@ impl FileChange {
     }
 }
 
+/// Whether an extended attribute of this name cannot hold rights.
+pub fn is_label(name: &[u8]) -> bool {
+    name.starts_with(b"user.")
+}
+
 pub async fn file_at(process: &Task, path: PathBuf) -> Option<Identity> {
     in_root(process, move |root| identity(root, &path, OFlags::empty())).await?
 }

@@ -133,9 +133,12 @@ impl Packet {
     /// The text that an argument points at, without its NUL.
     pub fn text_at(&self, arg: usize) -> Option<&[u8]> {
         (self.relative_args & 1 << arg != 0).then_some(())?;
-        let at = self.inputs.spans.iter().position(|span| u64::from(span.offset) == self.args[arg])?;
-        let start = self.inputs.spans[..at].iter().map(|span| span.len as usize).sum();
-        Some(std::ffi::CStr::from_bytes_until_nul(self.inputs.bytes.get(start..)?).ok()?.to_bytes())
+        // Neighbouring inputs share a span.
+        let text = split(&self.inputs.spans, &self.inputs.bytes).find_map(|(span, bytes)| {
+            let at = self.args[arg].checked_sub(span.offset.into())?;
+            bytes.get(usize::try_from(at).ok()?..).filter(|text| !text.is_empty())
+        })?;
+        Some(std::ffi::CStr::from_bytes_until_nul(text).ok()?.to_bytes())
     }
 
     /// For an argument that is a pointer.
