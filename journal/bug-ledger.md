@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 282 | 114 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 285 | 117 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -135,6 +135,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [confined-doubles-return](bugs/confined-doubles-return.md) | mended | `tests/cases/confined-doubles-return` |
 | [confined-lacks-tmpdir](bugs/confined-lacks-tmpdir.md) | mended | `tests/cases/confined-lacks-tmpdir` |
 | [confined-late-lock](bugs/confined-late-lock.md) | open | `tests/cases/confined-late-lock` |
+| [confined-lengthens-returns](bugs/confined-lengthens-returns.md) | open | `tests/cases/confined-lengthens-returns` |
 | [confined-loses-group](bugs/confined-loses-group.md) | mended | `tests/cases/confined-loses-group` |
 | [confined-output-overtaken](bugs/confined-output-overtaken.md) | open | `tests/cases/confined-output-overtaken` |
 | [confined-pipe-reader-missed](bugs/confined-pipe-reader-missed.md) | mended | `tests/cases/confined-pipe-reader-missed` |
@@ -170,6 +171,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [drain-kills-large-child](bugs/drain-kills-large-child.md) | mended | `tests/cases/drain-kills-large-child` |
 | [dropped-arguments-return](bugs/dropped-arguments-return.md) | mended | `tests/programs/regressions/dropped-arguments-return.c` |
 | [dropped-page-returns](bugs/dropped-page-returns.md) | mended | `tests/cases/dropped-page-returns` |
+| [dumping-guest-takes-input](bugs/dumping-guest-takes-input.md) | open | `tests/cases/dumping-guest-takes-input` |
 | [earlier-filter](bugs/filter-kills-in-move.md) | mended | `tests/cases/earlier-filter` |
 | [earlier-filter-ignored](bugs/earlier-filter-ignored.md) | open | `tests/cases/earlier-filter-ignored` |
 | [earlier-sigpipe-dropped](bugs/earlier-sigpipe-dropped.md) | open | `tests/cases/earlier-sigpipe-dropped` |
@@ -223,7 +225,9 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
 | [kill-misses-shells-command](bugs/kill-misses-shells-command.md) | open | `tests/cases/kill-misses-shells-command` |
+| [killed-in-return-splices](bugs/killed-in-return-splices.md) | mended | `tests/cases/killed-in-return-splices` |
 | [killed-in-return-takes-input](bugs/killed-in-return-takes-input.md) | mended | `tests/cases/killed-in-return-takes-input` |
+| [killed-leaving-takes-input](bugs/killed-leaving-takes-input.md) | mended | `tests/cases/killed-leaving-takes-input` |
 | [killpg-misses-held-worker](bugs/killpg-misses-held-worker.md) | open | `tests/cases/killpg-misses-held-worker` |
 | [large-guest-allocates](bugs/filled-inside-call.md) | mended | `tests/cases/large-guest-allocates` |
 | [large-private-map-kills](bugs/large-private-map-kills.md) | open | `tests/cases/large-private-map-kills` |
@@ -345,6 +349,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [reload-of-comment-fails](bugs/reload-of-comment-fails.md) | mended | `tests/cases/reload-of-comment-fails` |
 | [reload-wakes-guests](bugs/reload-wakes-guests.md) | mended | `tests/cases/reload-wakes-guests` |
 | [reload-while-disk-full](bugs/reload-while-disk-full.md) | mended | `tests/cases/reload-while-disk-full` |
+| [remounted-run-hides-guest](bugs/remounted-run-hides-guest.md) | open | `tests/cases/remounted-run-hides-guest` |
 | [removed-folder-lives](bugs/removed-folder-lives.md) | mended | `tests/programs/regressions/removed-folder-lives.c` |
 | [renamed-input-beside-lease](bugs/closed-input-not-replayed.md) | open | `tests/cases/renamed-input-beside-lease` |
 | [renamed-input-not-replayed](bugs/renamed-input-not-replayed.md) | mended | `tests/cases/renamed-input-not-replayed` |
@@ -382,6 +387,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-file-appears](bugs/rewound-file-appears.md) | mended | `tests/cases/rewound-file-appears` |
 | [rewound-folder-times](bugs/rewound-folder-times.md) | open | `tests/cases/rewound-folder-times` |
 | [rewound-in-wait](bugs/rewound-in-wait.md) | open | `tests/cases/rewound-in-wait` |
+| [rewound-label-hides-chmod](bugs/rewound-label-hides-chmod.md) | mended | `tests/cases/rewound-label-hides-chmod` |
 | [rewound-later-holder](bugs/rewound-later-holder.md) | mended | `tests/cases/rewound-later-holder` |
 | [rewound-later-length](bugs/rewound-later-length.md) | mended | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |

@@ -141,6 +141,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [confined-job-control](confined-job-control.md) | A shell inside a confined job had no job control |
 | [confined-lacks-tmpdir](confined-lacks-tmpdir.md) | A confined job keeps a `TMPDIR` that it cannot see |
 | [confined-late-lock](confined-late-lock.md) | A lock that a confined job takes on an inherited input from outside its folders ends with the job, and does not pass to its caller |
+| [confined-lengthens-returns](confined-lengthens-returns.md) | A confined job's terminal adds a return to a long run of them |
 | [confined-link-lock](confined-link-lock.md) | A lock made of a link gave EACCES in a confined job |
 | [confined-link-loop](confined-link-loop.md) | A link to itself kept every confined job from starting |
 | [confined-loses-group](confined-loses-group.md) | A confined job cannot give a file one of its user's other groups |
@@ -213,6 +214,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [dropped-arguments-return](dropped-arguments-return.md) | Dropped pages of a guest's arguments come back |
 | [dropped-from-below](dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
 | [dropped-page-returns](dropped-page-returns.md) | A dropped page of a locked mapping came back |
+| [dumping-guest-takes-input](dumping-guest-takes-input.md) | A guest that comes home to dump core still takes input |
 | [earlier-filter-ignored](earlier-filter-ignored.md) | A seccomp filter from before `roam run` does not apply on a host |
 | [earlier-sigpipe-dropped](earlier-sigpipe-dropped.md) | A SIGPIPE that natively came first is dropped |
 | [empty-signal-stack](empty-signal-stack.md) | A signal stack of all zeros is refused after a move |
@@ -357,7 +359,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [killed-but-succeeds](killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
 | [killed-but-writes](killed-but-writes.md) | A threaded process that was killed from outside its job could still write |
 | [killed-in-fork](killed-in-fork.md) | A child was killed with a parent that was making it |
+| [killed-in-return-splices](killed-in-return-splices.md) | A process that is killed during its return still splices |
 | [killed-in-return-takes-input](killed-in-return-takes-input.md) | A process that is killed during its return still takes input |
+| [killed-leaving-takes-input](killed-leaving-takes-input.md) | A process that is killed as it leaves still takes input |
 | [killed-zombie-time](killed-zombie-time.md) | The first thread of a zombie that was killed away lacked its CPU time |
 | [killpg-misses-held-worker](killpg-misses-held-worker.md) | `killpg` misses a held worker that makes its own group |
 | [knock-elsewhere](knock-elsewhere.md) | A member could have a host knock at other addresses |
@@ -594,6 +598,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [reload-wrong-cgroup](reload-wrong-cgroup.md) | A reload with a wrong `guests_cgroup` stopped the node |
 | [remap-in-precopy](remap-in-precopy.md) | An `mremap` of several mappings fails while the process is being copied |
 | [remapped-not-writable](remapped-not-writable.md) | `mprotect` of a shared mapping gave EACCES |
+| [remounted-run-hides-guest](remounted-run-hides-guest.md) | A shutdown misses a guest once `/run` has become writable |
 | [removal-never-told](removal-never-told.md) | IN_DELETE_SELF never came |
 | [removed-folder-lives](removed-folder-lives.md) | An open folder outlived its removal |
 | [renamed-input-not-replayed](renamed-input-not-replayed.md) | A renamed input on a short disk is lost to a replay |
@@ -673,6 +678,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-folder-empty](rewound-folder-empty.md) | A full folder was empty after `rewinddir` |
 | [rewound-folder-times](rewound-folder-times.md) | A rewound process gets a newer time of a folder |
 | [rewound-in-wait](rewound-in-wait.md) | A process that is rewound in a wait for a file can end by SIGPWR |
+| [rewound-label-hides-chmod](rewound-label-hides-chmod.md) | A rewound process's own extended attribute hides another's chmod |
 | [rewound-later-holder](rewound-later-holder.md) | A rewound process loads the store of a writer that took another's place |
 | [rewound-later-length](rewound-later-length.md) | A rewound process gets the length of a file that changed after the rewinding |
 | [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |

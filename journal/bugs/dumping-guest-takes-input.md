@@ -7,7 +7,7 @@ A guest whose limit allows a core file waits in `read` on a pipe, and is sent SI
 Nobody has asked for a move, so the signal need not meet one by chance. A process at home takes nothing, and neither does a guest whose limit is 0.
 
 ## Cause, from reading
-`take_signal_home` brings the process home for the dump. `pending_signals` does not count a signal that leaves a core as fatal, so `dies_on_return` lets the call be made again first.
+`take_signal_home` brings the process home for the dump. `pending_signals` does not count a signal that leaves a core as fatal, so `dies_at_home_after_move` lets the call be made again first.
 
 ## Test
 `tests/cases/dumping-guest-takes-input`, expected to fail. It failed 8 of 8 runs.

@@ -7,8 +7,11 @@ As there, but the guest waits in `splice` or `preadv2`. It takes an item that wa
 One that calls `recvmmsg` on a host takes the item too, with no `roam move`: it was already on its way home.
 
 ## Cause, from reading
-`dies_on_return` asks for an interrupted call that has a descriptor, and `waits::descriptor` knows neither `splice` nor `preadv2`.
+`dies_at_home_after_move` asks for an interrupted call that has a descriptor, and `waits::descriptor` knows neither `splice` nor `preadv2`.
 It does know `recvmmsg`. Probably the process was recalled for that call, which had then not begun.
 
+## Fix
+Both calls count as waits for input, at no further cost. `recvmmsg` is left, in `tests/cases/unshown.txt`.
+
 ## Test
-`tests/cases/killed-in-return-splices`, expected to fail. It failed 8 of 8 runs, and shows only `splice`.
+`tests/cases/killed-in-return-splices`, which shows only `splice`. It failed 8 of 8 runs without the fix.

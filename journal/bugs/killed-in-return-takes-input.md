@@ -9,7 +9,7 @@ A handler is overtaken likewise, also in a move between hosts. A stop is not.
 
 **Cause,** by reading. At the end of a return, `Process::release` puts the thread back inside its call, so that a pending handler can end that. It does so for a fatal signal too, and the call then finds its data.
 
-**Fix.** A process that is back at home with one thread, in a wait at a descriptor, is dealt a pending fatal signal while it is still parked (`dies_on_return`). With several threads, `dies_at_trap` did that already, but needs BPF.
+**Fix.** A process that is back at home with one thread, in a wait at a descriptor, is dealt a pending fatal signal while it is still parked (`dies_at_home_after_move`). With several threads, `dies_at_trap` did that already, but needs BPF.
 A call with a signal mask of its own is made again as before, and so is that of a process that has yet to catch up.
 
 **Cost.** Two readings of `/proc` at the end of such a return.

@@ -7,8 +7,17 @@ A worker waits in `read` on a pipe or a socket, and is frozen for a move from ho
 It takes the item and dies, so no other reader gets it. So does one with a second thread, and one that moves between two hosts.
 Nothing is taken without the move. Nor was it in a freeze between hosts of over a second, which was given up.
 
-## Cause, from reading
-`dies_on_return` acts only for a process that is native after its move. A deputy is put back into its call with the signal pending, and the call finds its data first.
+## Cause
+The signal made the keeper give the move up, and the check for it was made only after a move that had succeeded. The process was put back into its call at home, and that found its data first.
+
+## A wrong guess
+That a deputy was put back into the call. A check at that place changed nothing, since the process had never left, and it was taken out again.
+
+## Fix
+`dies_at_home_after_move` is asked after any move that leaves the process at home. That costs two readings of `/proc` for a move that is given up in such a wait.
+
+## Left
+The forms with a second thread and between hosts. The tester saw them, but this case's worker took nothing in two runs with a thread, nor in five between hosts, with the signal 0.05 to 0.6 s into the move. They are in `tests/cases/unshown.txt`.
 
 ## Test
-`tests/cases/killed-leaving-takes-input`, expected to fail. It failed 8 of 8 runs.
+`tests/cases/killed-leaving-takes-input`. It failed 8 of 8 runs without the fix.

@@ -231,7 +231,7 @@ impl Process {
             self.note_moved(row, cause.reason());
         }
         self.meet_others_at_home().await;
-        let is_killed = outcome.is_ok() && self.dies_on_return();
+        let is_killed = self.dies_at_home_after_move();
         match (cause, outcome) {
             (Cause::Order { to, asker, .. }, outcome) => {
                 match &outcome {

@@ -154,14 +154,16 @@ impl Process {
         }
     }
 
-    /// For a process whose move is over, and that is still parked. Returns true if it is dealt a fatal signal that came meanwhile,
-    /// and must not be put back into its call: that would take input which was sent after the signal. For one with several
-    /// threads, see `dies_at_trap`.
-    pub fn dies_on_return(&mut self) -> bool {
+    /// For a process whose move is over or given up, and that is still parked. Returns true if it is dealt a fatal signal
+    /// that came meanwhile, and must not be put back into its call: that would take input which was sent after the signal. For one
+    /// with several threads, see `dies_at_trap`.
+    pub fn dies_at_home_after_move(&mut self) -> bool {
+        const OTHER_INPUTS: [i64; 2] = [libc::SYS_splice, libc::SYS_preadv2];
         // A call with a mask of its own may be keeping the signal off.
         let waits_at_file = |thread: &Thread| {
             thread.interrupted.is_some_and(|Interrupted { call, descriptor, .. }| {
                 descriptor.is_some() && waits::mask_argument(call.nr, &call.args).is_none()
+                    || OTHER_INPUTS.contains(&(call.nr as i64))
             })
         };
         let may_die = self.role.is_native()
