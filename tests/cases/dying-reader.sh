@@ -8,7 +8,7 @@
 leaves_item() {
     # shellcheck disable=SC2016
     [[ $(on n0 "$ONE_USER" bash -c '
-        ulimit -S -c "$4" && mkfifo queue said && exec 3<>queue
+        ulimit -S -c "$4" && rm -f queue said && mkfifo queue said && exec 3<>queue
         place=() && [[ $1 == n0 ]] || place=(--on "$1")
         env --default-signal roam run "${place[@]}" ./dying-reader "$0" <&3 >said &
         read -r pid <said && sleep 0.4
@@ -21,5 +21,5 @@ leaves_item() {
         read -r -t 1 item <&3 && echo "$item"' "$@") == item ]]
 }
 
-lab_up --nodes 2 --manual --link 2mbit
-compile n0 dying-reader -static
+lab_up --nodes 3 --manual --link 2mbit
+compile n0 dying-reader -static -pthread

@@ -62,6 +62,13 @@ static void *label_when_due(void *nothing) {
     return rename_when_due(nothing);
 }
 
+// An empty list leaves the mode as it is.
+static void *clear_access_list_when_due(void *nothing) {
+    await("due", NULL);
+    setxattr("input", "system.posix_acl_access", "", 0, 0);
+    return rename_when_due(nothing);
+}
+
 static void *open_when_due(void *nothing) {
     await("due", NULL);
     return close(open("input", O_RDWR)) ? nothing : rename_when_due(nothing);
@@ -172,6 +179,7 @@ int main(int count, char **words) {
         case 'Y': pthread_create(&(pthread_t){0}, NULL, chmod_when_due, NULL); break;
         case '3': pthread_create(&(pthread_t){0}, NULL, set_access_time_when_due, NULL); break;
         case '4': pthread_create(&(pthread_t){0}, NULL, label_when_due, NULL); break;
+        case '5': pthread_create(&(pthread_t){0}, NULL, clear_access_list_when_due, NULL); break;
         case '=': pthread_create(&(pthread_t){0}, NULL, open_when_due, NULL); break;
         case 'C': bad = chmod("input", 0600); break;
         case 'U': bad = unlink("input"); break;
