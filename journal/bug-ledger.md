@@ -3,7 +3,7 @@
 | bugs | mended | open, with a marked test | open, with none |
 |---|---|---|---|
 | the 88 cases that failed at b1890f55 | 88 | 0 | 0 |
-| found since, or second forms of those; fixes' own regressions included | 285 | 117 | the last lines of `tests/cases/unshown.txt` |
+| found since, or second forms of those; fixes' own regressions included | 286 | 121 | the last lines of `tests/cases/unshown.txt` |
 | known before | 17, and 29 in part | 85 | 31 |
 
 "Mended" means that the bug's own test passes. Where a fix left a remainder, its file says so, and that has a row or a line of its own.
@@ -184,6 +184,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [evacuated-at-queue](bugs/evacuated-in-fifo-open.md) | mended | `tests/cases/evacuated-at-queue` |
 | [evacuated-in-fifo-open](bugs/evacuated-in-fifo-open.md) | mended | `tests/cases/evacuated-in-fifo-open` |
 | [exec-beside-slow-spawn](bugs/exec-beside-slow-spawn.md) | mended | `tests/cases/exec-beside-slow-spawn` |
+| [fatal-signal-overtakes-handler](bugs/fatal-signal-overtakes-handler.md) | mended | `tests/cases/fatal-signal-overtakes-handler` |
 | [filter-ignored-away](bugs/filter-ignored-away.md) | mended | `tests/programs/regressions/filter-ignored-away.c` |
 | [filter-kills-in-move](bugs/filter-kills-in-move.md) | mended | `tests/programs/regressions/filter-kills-in-move.c` |
 | [filter-trial-ends-namespace](bugs/filter-trial-ends-namespace.md) | mended | `tests/cases/filter-trial-ends-namespace` |
@@ -225,8 +226,10 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [kill-behind-stop](bugs/kill-behind-stop.md) | mended | `tests/cases/kill-behind-stop` |
 | [kill-hits-later-child](bugs/kill-hits-later-child.md) | mended | `tests/cases/kill-hits-later-child` |
 | [kill-misses-shells-command](bugs/kill-misses-shells-command.md) | open | `tests/cases/kill-misses-shells-command` |
+| [killed-in-recall-takes-input](bugs/killed-in-recall-takes-input.md) | open | `tests/cases/killed-in-recall-takes-input` |
 | [killed-in-return-splices](bugs/killed-in-return-splices.md) | mended | `tests/cases/killed-in-return-splices` |
 | [killed-in-return-takes-input](bugs/killed-in-return-takes-input.md) | mended | `tests/cases/killed-in-return-takes-input` |
+| [killed-in-short-move-takes-input](bugs/killed-in-short-move-takes-input.md) | open | `tests/cases/killed-in-short-move-takes-input` |
 | [killed-leaving-takes-input](bugs/killed-leaving-takes-input.md) | mended | `tests/cases/killed-leaving-takes-input` |
 | [killpg-misses-held-worker](bugs/killpg-misses-held-worker.md) | open | `tests/cases/killpg-misses-held-worker` |
 | [large-guest-allocates](bugs/filled-inside-call.md) | mended | `tests/cases/large-guest-allocates` |
@@ -371,6 +374,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [revoked-pending-key](bugs/revoked-pending-key.md) | mended | `tests/cases/revoked-pending-key` |
 | [revoked-still-missed](bugs/revoked-still-missed.md) | mended | `tests/cases/revoked-still-missed` |
 | [revoked-witness](bugs/revoked-witness.md) | mended | `tests/cases/revoked-witness` |
+| [rewound-access-list-hides-chmod](bugs/rewound-access-list-hides-chmod.md) | open | `tests/cases/rewound-access-list-hides-chmod` |
 | [rewound-after-log-grew](bugs/rewound-after-log-grew.md) | open | `tests/cases/rewound-after-log-grew` |
 | [rewound-after-many-stats](bugs/rewound-after-many-stats.md) | mended | `tests/cases/rewound-after-many-stats` |
 | [rewound-after-rename](bugs/rewound-after-rename.md) | mended | `tests/cases/rewound-after-rename` |
@@ -388,6 +392,7 @@ What was tried for the rows with no test: [deaths and hangs](unreproduced-deaths
 | [rewound-folder-times](bugs/rewound-folder-times.md) | open | `tests/cases/rewound-folder-times` |
 | [rewound-in-wait](bugs/rewound-in-wait.md) | open | `tests/cases/rewound-in-wait` |
 | [rewound-label-hides-chmod](bugs/rewound-label-hides-chmod.md) | mended | `tests/cases/rewound-label-hides-chmod` |
+| [rewound-label-hides-write](bugs/rewound-label-hides-write.md) | open | `tests/cases/rewound-label-hides-write` |
 | [rewound-later-holder](bugs/rewound-later-holder.md) | mended | `tests/cases/rewound-later-holder` |
 | [rewound-later-length](bugs/rewound-later-length.md) | mended | `tests/cases/rewound-later-length` |
 | [rewound-mapping-touched](bugs/rewound-mapping-touched.md) | mended | `tests/cases/rewound-mapping-touched` |

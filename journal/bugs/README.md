@@ -244,6 +244,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [false-137](false-137.md) | A job that ended on a full disk was later listed as killed |
 | [family-on-disk](family-on-disk.md) | A family that has been on the disk may no longer fit anywhere |
 | [fast-owner](fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
+| [fatal-signal-overtakes-handler](fatal-signal-overtakes-handler.md) | A fatal signal overtakes the handler of an earlier one |
 | [filter-ignored-away](filter-ignored-away.md) | A guest's seccomp filter does not apply on its host |
 | [filter-kills-in-move](filter-kills-in-move.md) | A move kills a program that was started under a seccomp filter |
 | [filter-trial-ends-namespace](filter-trial-ends-namespace.md) | The trial of a filter uses up a new namespace for PIDs |
@@ -359,8 +360,10 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [killed-but-succeeds](killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
 | [killed-but-writes](killed-but-writes.md) | A threaded process that was killed from outside its job could still write |
 | [killed-in-fork](killed-in-fork.md) | A child was killed with a parent that was making it |
+| [killed-in-recall-takes-input](killed-in-recall-takes-input.md) | A guest that is killed on its way home for `recvmmsg` still takes input |
 | [killed-in-return-splices](killed-in-return-splices.md) | A process that is killed during its return still splices |
 | [killed-in-return-takes-input](killed-in-return-takes-input.md) | A process that is killed during its return still takes input |
+| [killed-in-short-move-takes-input](killed-in-short-move-takes-input.md) | A process that is killed in a short move to a host still takes input |
 | [killed-leaving-takes-input](killed-leaving-takes-input.md) | A process that is killed as it leaves still takes input |
 | [killed-zombie-time](killed-zombie-time.md) | The first thread of a zombie that was killed away lacked its CPU time |
 | [killpg-misses-held-worker](killpg-misses-held-worker.md) | `killpg` misses a held worker that makes its own group |
@@ -661,6 +664,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [revoked-still-missed](revoked-still-missed.md) | `roam jobs --cluster` named a revoked node for good |
 | [revoked-twice-in-upgrade](revoked-twice-in-upgrade.md) | A repeated revocation during an upgrade bars the name's next holder |
 | [revoked-witness](revoked-witness.md) | A restore loses a revocation whose only witness is then revoked |
+| [rewound-access-list-hides-chmod](rewound-access-list-hides-chmod.md) | A rewound process's own access control list hides another's chmod |
 | [rewound-after-log-grew](rewound-after-log-grew.md) | A rewound process ends by SIGPWR if a file that it has only tested for with `stat` has changed its length between that test and the rewinding |
 | [rewound-after-many-stats](rewound-after-many-stats.md) | A process that had called `stat` on 5,000 files was not rewound |
 | [rewound-after-rename](rewound-after-rename.md) | A rewound process read a newer input after renaming another file |
@@ -679,6 +683,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [rewound-folder-times](rewound-folder-times.md) | A rewound process gets a newer time of a folder |
 | [rewound-in-wait](rewound-in-wait.md) | A process that is rewound in a wait for a file can end by SIGPWR |
 | [rewound-label-hides-chmod](rewound-label-hides-chmod.md) | A rewound process's own extended attribute hides another's chmod |
+| [rewound-label-hides-write](rewound-label-hides-write.md) | A rewound process's own extended attribute hides another's write |
 | [rewound-later-holder](rewound-later-holder.md) | A rewound process loads the store of a writer that took another's place |
 | [rewound-later-length](rewound-later-length.md) | A rewound process gets the length of a file that changed after the rewinding |
 | [rewound-mapping-touched](rewound-mapping-touched.md) | A rewound process ends when a file that it maps is touched or grows |

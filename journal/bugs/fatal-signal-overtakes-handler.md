@@ -12,5 +12,8 @@ A handler that does not block SIGTERM was lost in the move from home before that
 ## Cause, from reading
 `dies_at_home_after_move` and `check_for_fatal_signal` deal any pending fatal signal, whatever else is pending. Linux takes the lowest number first, and that handler's mask then keeps the other off.
 
+## Fix
+`dies_at_home_after_move` acts only if no other signal is pending that the process would notice. Otherwise the call is made again as it used to be, and may take input. `check_for_fatal_signal` is unchanged, so the form between hosts is left, in `tests/cases/unshown.txt`.
+
 ## Test
-`tests/cases/fatal-signal-overtakes-handler`, expected to fail. It failed 8 of 8 runs, and none of 5 before that fix.
+`tests/cases/fatal-signal-overtakes-handler`. It failed 8 of 8 runs, and none of 5 before that fix.

@@ -11,7 +11,7 @@ One that calls `recvmmsg` on a host takes the item too, with no `roam move`: it 
 It does know `recvmmsg`. Probably the process was recalled for that call, which had then not begun.
 
 ## Fix
-Both calls count as waits for input, at no further cost. `recvmmsg` is left, in `tests/cases/unshown.txt`.
+Both calls count as waits for input, at no further cost. [`recvmmsg` is left](killed-in-recall-takes-input.md).
 
 ## Test
 `tests/cases/killed-in-return-splices`, which shows only `splice`. It failed 8 of 8 runs without the fix.

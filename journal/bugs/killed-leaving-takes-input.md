@@ -17,7 +17,7 @@ That a deputy was put back into the call. A check at that place changed nothing,
 `dies_at_home_after_move` is asked after any move that leaves the process at home. That costs two readings of `/proc` for a move that is given up in such a wait.
 
 ## Left
-The forms with a second thread and between hosts. The tester saw them, but this case's worker took nothing in two runs with a thread, nor in five between hosts, with the signal 0.05 to 0.6 s into the move. They are in `tests/cases/unshown.txt`.
+[A move that succeeds](killed-in-short-move-takes-input.md), for which that guess was right. We had missed it because this case's move, the first to its host, is always given up.
 
 ## Test
 `tests/cases/killed-leaving-takes-input`. It failed 8 of 8 runs without the fix.

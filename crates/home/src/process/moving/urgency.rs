@@ -171,7 +171,9 @@ impl Process {
             && self.threads.values().all(waits_at_file)
             && self.program.spent_handlers.is_empty()
             && !(self.catch_up.is_under_way() || self.is_behind_for(Action::Terminate));
-        let fatal = if may_die { self.pending_signals().fatal } else { 0 };
+        let Pending { noticed, fatal } = if may_die { self.pending_signals() } else { Pending::default() };
+        // Another may have come first, and its handler may block this one.
+        let fatal = if noticed == fatal { fatal } else { 0 };
         if fatal != 0 {
             self.fatal_signal.get_or_insert(FatalSignal(self.pid, fatal.trailing_zeros() as i32 + 1));
         }
