@@ -510,6 +510,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [own-reads-uncounted](own-reads-uncounted.md) | `/proc/self/io` lacked a guest's latest reads |
 | [own-sigio-late](own-sigio-late.md) | A write returned before the SIGIO that it had raised |
 | [own-thread-count-ignored](own-thread-count-ignored.md) | Under `--cpus`, a script's own `OMP_NUM_THREADS` does not reach NumPy |
+| [owner-share-near-limit](owner-share-near-limit.md) | The owner's share of his core is close to its limit |
 | [owner-without-daemon](owner-without-daemon.md) | An owner's memory kills a guest while the host's daemon is down |
 | [packed-home-kills](packed-home-kills.md) | Jobs that together outgrew their home had processes killed there |
 | [paged-sparse](paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
